@@ -49,13 +49,11 @@ results and fails if they differ. The first version folded the `-0.0` for a text
 
 `TrinoReferenceTest` compares the sign that each function gives to a zero with the engine's. That found one wrong rule, for `floor`.
 
-A reader drops the sign of a stored zero. A first pass with placeholders (`StoredSigns`) finds the columns on whose signs a text or a divisor depends.
-`StoredZeroChecks` makes their scans fail at a `-0.0`, so their other zeros are positive. A divisor that the script also compares is not checked, because
-`x / y WHERE y <> 0` is right at any sign. A stream job is planned again without the checks: one event would stop it, and its state depends on its expressions.
+A reader drops the sign of a stored zero. A scan that fails at a `-0.0` was built and [reverted](bugs/clients/trino-1-stored-zero-has-no-sign.md).
 
 ## Remaining differences
 
-- In a stream job, a stored `-0.0` is read as `0.0`, so its text has no sign.
+- A stored `-0.0` is read as `0.0`, so its text has no sign.
 - Trino groups no two maps with a NaN key, and refuses a map key that contains NULL.
 - Sums, moments and trigonometric functions of floating-point numbers can differ in the last digit. Trino's depend on the order of the rows
   and on the processor, and Keelson's must not.

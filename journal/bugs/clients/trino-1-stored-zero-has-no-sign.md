@@ -8,10 +8,13 @@ This is trino-1, and L23.
 
 **Cause.** The readers of all formats replace `-0.0` by `0.0`, since hashing, sorting and joins compare bits.
 
-**Fix.** In a batch job, each reader reports a `-0.0`, and the scan fails if the query converts that column to text or divides by it without comparing it. The other zeros are then known to be positive.
-Cost: the scan also fails for a row that the query drops, or for a column of a view that the query does not read.
+**Fix.** Open. An exact fix needs each reader to supply the sign as a hidden column, `ZeroSignRewriter` to pass that column through operators, and each writer to store the sign.
 
-**Remaining.** Stream jobs, materialized views and computed columns have no check. A divisor that the script compares, or that belongs to the target of a correction, still fails at a zero: checking it would refuse `x / y WHERE y <> 0`.
-An exact fix needs each reader to supply the sign as a hidden column, and `ZeroSignRewriter` to pass that column through operators.
+**Failed attempt.** Each reader reported a `-0.0`, and a batch scan failed if the query converted that column to text or divided by it. The other zeros then counted as positive. It was reverted for two regressions:
 
-**Test.** `StoredNegativeZeroTest`, and `trino_zeros.txt` of `CatalogStatementTest`.
+- Writers drop the sign too, so a division gave a wrong answer where it had failed ([tokens-4](tokens-4-written-negative-zero.md)).
+- It failed correct queries at rows that do not reach the result ([tokens-5](tokens-5-negative-zero-in-dropped-row.md)).
+
+Treating the sign in text as unknown was rejected without an implementation: it refuses `CAST(x AS varchar)` for every column with a zero.
+
+**Test.** `stored_negative_zero_loses_sign.py` and `division_by_stored_zero_fails.py` in `system-tests/known-issues/sql`.

@@ -44,7 +44,6 @@ import dev.keelson.spi.ConnectorRegistry;
 import dev.keelson.spi.TableSource;
 import dev.keelson.spi.TaskSplits;
 import dev.keelson.spi.function.SqlVersions;
-import dev.keelson.spi.read.NegativeZeroCheck;
 import dev.keelson.spi.read.ScanConsumer;
 import dev.keelson.spi.read.TableCopier;
 import dev.keelson.storage.ObjectStores;
@@ -475,11 +474,7 @@ public final class LocalJobRunner {
           source.createSplitFilter(runner.listScanConditions(nodeIndex));
       for (ScanSplit split : TaskSplits.listSplits(task, nodeIndex, node.getScan(), source)) {
         if (canMatch.test(split.getSplit())) {
-          NegativeZeroCheck.runScan(
-              node.getScan().getTable(),
-              () ->
-                  source.readSplit(
-                      split.getSplit(), Ints.toArray(node.getScan().getColumnsList()), output));
+          source.readSplit(split.getSplit(), Ints.toArray(node.getScan().getColumnsList()), output);
         }
       }
       return;

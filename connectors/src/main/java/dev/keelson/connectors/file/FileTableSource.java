@@ -40,7 +40,6 @@ import dev.keelson.spi.Delivery;
 import dev.keelson.spi.Split;
 import dev.keelson.spi.TableSource;
 import dev.keelson.spi.read.MalformedRecordHandler;
-import dev.keelson.spi.read.NegativeZeroCheck;
 import dev.keelson.spi.read.ReaderWarnings;
 import dev.keelson.spi.read.RowFilter;
 import dev.keelson.spi.read.ScanConsumer;
@@ -419,11 +418,6 @@ public final class FileTableSource implements TableSource.Bounded {
   private FileRead createRead(
       FileSplit split, int[] columns, Optional<MalformedRecordHandler> handler) {
     DataFile file = DataFile.ofSplit(split);
-    for (int columnIndex : columns) {
-      Field column = getColumns().get(columnIndex);
-      NegativeZeroCheck.addStoredName(
-          column.name(), file.columnMapping().renameColumn(column).name());
-    }
     return new FileRead(
         file.object(),
         split.getStart(),

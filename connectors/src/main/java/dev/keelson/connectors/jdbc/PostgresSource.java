@@ -27,7 +27,6 @@ import dev.keelson.spi.Split;
 import dev.keelson.spi.TableIdentities;
 import dev.keelson.spi.TableOptions;
 import dev.keelson.spi.TableSource;
-import dev.keelson.spi.read.NegativeZeroCheck;
 import dev.keelson.spi.read.SplitReader;
 import dev.keelson.spi.read.TableCopier;
 import dev.keelson.spi.read.VersionedSource;
@@ -219,10 +218,6 @@ final class PostgresSource implements TableSource.Copied, VersionedSource {
         selectColumns(columns).stream()
             .map(column -> new Field(SourceTable.getHeaderName(column), column.type()))
             .toList();
-    selectColumns(columns)
-        .forEach(
-            column ->
-                NegativeZeroCheck.addStoredName(column.name(), SourceTable.getHeaderName(column)));
     List<FileRead> reads = new ArrayList<>();
     if (split.getDirectoryUri().isEmpty()) {
       // In a plan that the first release stored, the descriptor is a range of the only file.

@@ -17,7 +17,6 @@ import dev.keelson.columnar.RowBatches;
 import dev.keelson.columnar.TypeKind;
 import dev.keelson.formats.RoundingWarnings;
 import dev.keelson.formats.parquet.encoding.PageInput;
-import dev.keelson.spi.read.NegativeZeroCheck;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
@@ -25,7 +24,6 @@ import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongUnaryOperator;
 import java.util.function.UnaryOperator;
-import java.util.stream.IntStream;
 import org.apache.parquet.format.ConvertedType;
 import org.apache.parquet.format.LogicalType;
 import org.apache.parquet.format.SchemaElement;
@@ -118,37 +116,6 @@ record LeafType(DataType type, UnaryOperator<Column> converter) {
           }
           return converter.apply(values);
         });
-  }
-
-  /** Returns a mapping that reports each -0.0 of {@code leaf} to {@link NegativeZeroCheck}. */
-  LeafType addNegativeZeroCheck(SchemaNode leaf) {
-    if (!type.isFloatingPoint()) {
-      return this;
-    }
-    String column = leaf.path().getFirst();
-    return new LeafType(
-        type,
-        values -> {
-          if (NegativeZeroCheck.isChecked(column)
-              && IntStream.range(0, values.getRowCount())
-                  .anyMatch(index -> isNegativeZero(leaf, values, index))) {
-            NegativeZeroCheck.reportNegativeZero(column);
-          }
-          return converter.apply(values);
-        });
-  }
-
-  private static boolean isNegativeZero(SchemaNode leaf, Column values, int index) {
-    return switch (leaf.getPhysicalType()) {
-      case DOUBLE -> ((LongColumn) values).getLong(index) == Long.MIN_VALUE;
-      case FLOAT -> (int) ((LongColumn) values).getLong(index) == Integer.MIN_VALUE;
-      case FIXED_LEN_BYTE_ARRAY ->
-          LogicalTypes.resolveLogicalType(leaf.element()).isSetFLOAT16()
-              && values instanceof BytesColumn bytes
-              && bytes.getData()[bytes.getStart(index)] == 0
-              && bytes.getData()[bytes.getEnd(index) - 1] == Byte.MIN_VALUE;
-      default -> false;
-    };
   }
 
   private LeafType rebaseCalendar(SchemaElement element, WriterTraits writer) {

@@ -208,9 +208,7 @@ final class RowGroupReader implements BatchFilter.ColumnSource, AutoCloseable {
             input,
             metadata,
             leaf.node(),
-            LeafType.resolveLeaf(footer, leaf)
-                .addRoundingWarning(leaf.node())
-                .addNegativeZeroCheck(leaf.node()),
+            LeafType.resolveLeaf(footer, leaf).addRoundingWarning(leaf.node()),
             newPageBytes -> pageMemory.reservePages(getRetainedBytes(), newPageBytes));
     chunks.add(chunk);
     if (leaf.node().getPhysicalType() == Type.BYTE_ARRAY

@@ -11,7 +11,6 @@ import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.text.FastValueParser;
 import dev.keelson.formats.IntegerTypes;
 import dev.keelson.formats.RoundingWarnings;
-import dev.keelson.spi.read.NegativeZeroCheck;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
@@ -39,14 +38,6 @@ public final class ValueParser {
       long value = FastValueParser.parseInteger(bytes, start, end);
       return IntegerTypes.fitsBitWidth(value, integerBitWidth) ? value : FastValueParser.FAILED;
     }
-    long value = parseNonInteger(bytes, start, end);
-    if (value == 0 && bytes[start] == '-' && type.isFloatingPoint()) {
-      NegativeZeroCheck.reportNegativeZero(columnName);
-    }
-    return value;
-  }
-
-  private long parseNonInteger(byte[] bytes, int start, int end) {
     long value = FastValueParser.parseValue(type, bytes, start, end);
     if (value != FastValueParser.FAILED || start == end) {
       return value;
@@ -89,7 +80,6 @@ public final class ValueParser {
     try {
       Object object = value.get();
       Column column = ColumnValues.createConstant(type, object, 1);
-      NegativeZeroCheck.checkObject(columnName, object);
       if (!hasReportedRounding) {
         hasReportedRounding = RoundingWarnings.reportIfRounded(columnName, type, object);
       }

@@ -17,7 +17,6 @@ import dev.keelson.formats.text.BatchParser;
 import dev.keelson.formats.text.ColumnParser;
 import dev.keelson.formats.text.TextValues;
 import dev.keelson.formats.text.ValueParser;
-import dev.keelson.spi.read.NegativeZeroCheck;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.Arrays;
@@ -196,11 +195,7 @@ public final class ValueSink {
 
   /** The type is a floating-point number. */
   public void writeDouble(double value) {
-    double converted = type.kind() == TypeKind.REAL ? (float) value : value;
-    if (Double.doubleToRawLongBits(converted) == Long.MIN_VALUE) {
-      NegativeZeroCheck.reportNegativeZero(columnName);
-    }
-    writeStoredValue(LongColumn.encodeDouble(converted));
+    writeStoredValue(LongColumn.encodeDouble(type.kind() == TypeKind.REAL ? (float) value : value));
   }
 
   /** The type is a number, and the bytes are an unscaled value in big-endian two's complement. */

@@ -4,7 +4,6 @@ import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.planner.ScriptRequest;
 import dev.keelson.planner.catalog.TableName;
-import dev.keelson.planner.dialect.StoredZeroChecks;
 import dev.keelson.planner.logical.LogicalPlan;
 import dev.keelson.planner.script.Statement;
 import dev.keelson.planner.script.StatementParser;
@@ -52,10 +51,6 @@ public final class ScriptAnalyzer implements AutoCloseable {
             new UserJars(context.objectStore(), context.getJobDirectory(request.jobId())),
             optimizer,
             this::dispatchStatement);
-  }
-
-  public StoredZeroChecks getStoredZeroChecks() {
-    return analysis.getScope().getStoredZeroChecks();
   }
 
   public ScriptAnalysis analyzeScript() {

@@ -1,10 +1,8 @@
 package dev.keelson.planner.dialect;
 
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Streams;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
-import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.TypeKind;
 import dev.keelson.execution.expression.function.trino.TimeZones;
@@ -29,7 +27,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.rex.RexNode;
@@ -42,17 +39,8 @@ public final class TrinoSession {
   /** The release of Trino whose values the dialect gives. */
   public static final String VERSION = "476";
 
-  /**
-   * Consecutive columns of a scan.
-   *
-   * @param rows supplies a node that starts with these columns
-   * @param dialectView their query, if it has this dialect
-   */
-  public record ScanInput(
-      List<Field> columns,
-      Supplier<LogicalNode> rows,
-      StoredZeroChecks.Origin origin,
-      Optional<LogicalNode> dialectView) {}
+  /** Consecutive columns of a scan. {@code dialectView} is their query, if it has this dialect. */
+  public record ScanInput(int columnCount, Optional<LogicalNode> dialectView) {}
 
   private final String zone;
   private final TrinoCasts casts;
@@ -88,62 +76,24 @@ public final class TrinoSession {
   public LogicalNode translateQuery(
       BoundRelation query,
       Function<BoundRelation.Scan, List<ScanInput>> inputs,
-      StoredZeroChecks checks,
       Function<BoundRelation, LogicalNode> translator) {
-    Map<Consumers, List<RexNode>> signs = new EnumMap<>(Consumers.class);
-    ZeroSignRewriter analysis =
-        new ZeroSignRewriter(
-            Consumers.NONE,
-            scan ->
-                inputs.apply(scan).stream()
-                    .flatMap(input -> listStoredSigns(input, checks).stream())
-                    .toList());
-    signs.put(Consumers.NONE, analysis.rewriteRelation(query, List.of()).signs());
-    Set<Integer> checkedIds = checks.selectColumns(analysis.getUses());
     BoundRelation relation = query;
-    for (Consumers consumers : List.of(Consumers.TEXT, Consumers.MATH)) {
+    Map<Consumers, List<RexNode>> signs = new EnumMap<>(Consumers.class);
+    for (Consumers consumers : Consumers.values()) {
       ZeroSignRewriter.SignedRelation result =
           new ZeroSignRewriter(
                   consumers,
                   scan ->
                       inputs.apply(scan).stream()
-                          .flatMap(
-                              input ->
-                                  applyChecks(
-                                      listZeroSigns(input, consumers), input, checks, checkedIds)
-                                      .stream())
+                          .flatMap(input -> listZeroSigns(input, consumers).stream())
                           .toList())
               .rewriteRelation(relation, List.of());
       relation = result.relation();
       signs.put(consumers, result.signs());
     }
     LogicalNode node = translator.apply(relation);
-    checks.addChecks(node, checkedIds);
     outputSigns.put(node, signs);
     return node;
-  }
-
-  private List<RexNode> listStoredSigns(ScanInput input, StoredZeroChecks checks) {
-    return input.dialectView().isPresent() || !checks.isEnabled()
-        ? listZeroSigns(input, Consumers.NONE)
-        : checks.listSigns(input.columns(), input.rows(), input.origin());
-  }
-
-  /** Makes the {@code signs} of {@code input} positive where they come from checked columns. */
-  private List<RexNode> applyChecks(
-      List<RexNode> signs, ScanInput input, StoredZeroChecks checks, Set<Integer> checkedIds) {
-    if (checkedIds.isEmpty()) {
-      return signs;
-    }
-    return Streams.zip(
-            signs.stream(),
-            listStoredSigns(input, checks).stream(),
-            (sign, stored) ->
-                StoredSigns.isStored(stored)
-                        && checkedIds.containsAll(StoredSigns.collectIds(List.of(stored)))
-                    ? ZeroSigns.POSITIVE
-                    : sign)
-        .toList();
   }
 
   /**
@@ -154,7 +104,7 @@ public final class TrinoSession {
     return input
         .dialectView()
         .map(node -> listOutputSigns(node, consumers))
-        .orElse(Collections.nCopies(input.columns().size(), storedSign));
+        .orElse(Collections.nCopies(input.columnCount(), storedSign));
   }
 
   private List<RexNode> listOutputSigns(LogicalNode node, Consumers consumers) {

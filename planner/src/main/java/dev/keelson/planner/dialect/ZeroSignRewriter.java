@@ -44,7 +44,6 @@ import org.apache.calcite.rex.RexInputRef;
 import org.apache.calcite.rex.RexLiteral;
 import org.apache.calcite.rex.RexNode;
 import org.apache.calcite.rex.RexUtil;
-import org.apache.calcite.sql.SqlKind;
 
 /**
  * Propagates {@link ZeroSigns} through one query, and passes them to the calls whose results depend
@@ -52,8 +51,6 @@ import org.apache.calcite.sql.SqlKind;
  */
 final class ZeroSignRewriter {
   enum Consumers {
-    /** Changes no call. Its signs have {@link StoredSigns}, and it records their uses. */
-    NONE,
     TEXT("STRICT_FORMAT", "FORMAT_STRING", "VALUE_TO_JSON"),
     MATH("DIVIDE", "power", "ATAN2");
 
@@ -68,10 +65,6 @@ final class ZeroSignRewriter {
   /** {@code signs} has a constant for each field. */
   record SignedRelation(BoundRelation relation, List<RexNode> signs) {}
 
-  /** The signs of what a query converts to text, divides by, or otherwise reads in a condition. */
-  record SignUses(
-      List<RexNode> textSigns, List<RexNode> divisorSigns, List<RexNode> conditionSigns) {}
-
   /** A sign repeats operands, which is exponential in nested divisors. */
   private static final int MAX_SIGN_NODE_COUNT = 500;
 
@@ -82,17 +75,9 @@ final class ZeroSignRewriter {
   private final IdentityHashMap<BoundRelation, Map<List<RexNode>, SignedRelation>> results =
       new IdentityHashMap<>();
 
-  private final SignUses uses =
-      new SignUses(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
-  private boolean isInCondition;
-
   ZeroSignRewriter(Consumers consumers, Function<Scan, List<RexNode>> scanSigns) {
     this.consumers = consumers;
     this.scanSigns = scanSigns;
-  }
-
-  SignUses getUses() {
-    return uses;
   }
 
   SignedRelation rewriteRelation(BoundRelation relation, List<RexNode> parameterSigns) {
@@ -252,16 +237,6 @@ final class ZeroSignRewriter {
     return values.stream().map(value -> ZeroSigns.toConstant(value.sign())).toList();
   }
 
-  private static String getOperation(RexCall call) {
-    return Calls.isCall(call, BuiltInScalar.IEEE_MATH)
-        ? Calls.findString(call.getOperands().getFirst()).orElseThrow()
-        : call.getOperator().getName().replace("$", "");
-  }
-
-  private static boolean isComparison(RexCall call) {
-    return call.isA(SqlKind.COMPARISON) || Calls.isCall(call, BuiltInScalar.IEEE_COMPARE);
-  }
-
   /** The signs of the fields of one operator's input, or of the columns of a closure. */
   private final class Scope {
     private final List<RexNode> fieldSigns;
@@ -306,21 +281,14 @@ final class ZeroSignRewriter {
       if (!ZeroSigns.hasFloatingPoint(node)) {
         return new SignedValue(result.value(), NO_ZERO);
       }
-      if (isInCondition && StoredSigns.isPlaceholder(result.sign())) {
-        uses.conditionSigns().add(result.sign());
-      }
       return result.sign().nodeCount() <= MAX_SIGN_NODE_COUNT
               && RexNodes.isDeterministic(result.sign())
           ? result
-          : new SignedValue(result.value(), StoredSigns.createDerived(List.of(result.sign())));
+          : new SignedValue(result.value(), UNKNOWN);
     }
 
     private SignedValue rewriteCall(RexCall original) {
-      boolean wasInCondition = isInCondition;
-      isInCondition =
-          (wasInCondition || isComparison(original)) && !getOperation(original).equals("DIVIDE");
       List<SignedValue> operands = rewriteAll(original.getOperands());
-      isInCondition = wasInCondition;
       RexCall call = original.clone(original.getType(), listValues(operands));
       return switch (RexNodes.findOperation(call)) {
         case Operation.Tag _ -> new SignedValue(call, operands.getFirst().sign());
@@ -357,15 +325,13 @@ final class ZeroSignRewriter {
         return new SignedValue(
             call, fieldSigns.get(RexLiteral.intValue(call.getOperands().getFirst())));
       }
-      String operation = getOperation(call);
+      boolean hasOperationName = Calls.isCall(call, BuiltInScalar.IEEE_MATH);
+      String operation =
+          hasOperationName
+              ? Calls.findString(call.getOperands().getFirst()).orElseThrow()
+              : call.getOperator().getName().replace("$", "");
       List<SignedValue> operands =
-          allOperands.subList(
-              Calls.isCall(call, BuiltInScalar.IEEE_MATH) ? 1 : 0, allOperands.size());
-      if (Consumers.TEXT.operations.contains(operation)) {
-        uses.textSigns().addAll(listSigns(operands));
-      } else if (operation.equals("DIVIDE")) {
-        uses.divisorSigns().add(operands.getLast().sign());
-      }
+          allOperands.subList(hasOperationName ? 1 : 0, allOperands.size());
       return new SignedValue(
           consumers.operations.contains(operation) ? passSigns(operation, call, operands) : call,
           ZeroSigns.hasFloatingPoint(call)

@@ -44,9 +44,7 @@ final class ZeroSigns {
 
   /** Returns the sign for another operator or closure, which cannot evaluate {@code sign}. */
   static RexNode toConstant(RexNode sign) {
-    return sign instanceof RexLiteral || StoredSigns.isPlaceholder(sign)
-        ? sign
-        : StoredSigns.createDerived(List.of(sign));
+    return sign instanceof RexLiteral ? sign : UNKNOWN;
   }
 
   /** Returns the constant sign of a value that can come from any of the sources. */
@@ -54,9 +52,7 @@ final class ZeroSigns {
     return sourceSigns.stream()
         .map(ZeroSigns::toConstant)
         .filter(sign -> !sign.equals(NO_ZERO))
-        .reduce(
-            (left, right) ->
-                left.equals(right) ? left : StoredSigns.mergeDifferentSigns(left, right))
+        .reduce((left, right) -> left.equals(right) ? left : UNKNOWN)
         .orElse(NO_ZERO);
   }
 

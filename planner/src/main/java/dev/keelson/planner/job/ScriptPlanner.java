@@ -25,13 +25,9 @@ import dev.keelson.spi.ConnectorRegistry;
 import dev.keelson.spi.function.Release;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 
 /** Compiles a script into a job. */
 public final class ScriptPlanner {
-  /** The workers of earlier versions ignore {@code positive_zero_columns}. */
-  private static final int MIN_ZERO_CHECK_PROTOCOL_VERSION = 7;
-
   /**
    * {@code isRepeatable} is false if the plan holds the current time or a description of the
    * catalog.
@@ -82,54 +78,34 @@ public final class ScriptPlanner {
         && MixedReleases.mayHavePreviousWorker(request.protocolVersion())) {
       // The constants of a batch job need the kernels of its tasks. A stream job has current ones.
       PlannedScript planned =
-          tryPlanScript(
-                  request.withNewJobRules(PlanningRules.PREVIOUS_KERNELS),
-                  jobContext,
-                  connectors,
-                  false)
-              .orElseThrow();
+          analyzeAndPlanScript(
+              request.withNewJobRules(PlanningRules.PREVIOUS_KERNELS), jobContext, connectors);
       if (!planned.plan().hasStream()) {
         return planned;
       }
     }
-    boolean checksZeros =
-        request.resume().isEmpty() && request.protocolVersion() >= MIN_ZERO_CHECK_PROTOCOL_VERSION;
-    return tryPlanScript(request, jobContext, connectors, checksZeros)
-        .or(() -> tryPlanScript(request, jobContext, connectors, false))
-        .orElseThrow();
+    return analyzeAndPlanScript(request, jobContext, connectors);
   }
 
-  /** Returns nothing if a stream job would depend on a check of zeros, which its scans lack. */
-  private static Optional<PlannedScript> tryPlanScript(
-      ScriptRequest request,
-      ConnectorContext jobContext,
-      ConnectorRegistry connectors,
-      boolean checksZeros) {
+  private static PlannedScript analyzeAndPlanScript(
+      ScriptRequest request, ConnectorContext jobContext, ConnectorRegistry connectors) {
     try (ScriptAnalyzer analyzer =
         new ScriptAnalyzer(request, jobContext, connectors, OptimizedPlan::optimizePlan)) {
-      if (checksZeros) {
-        analyzer.getStoredZeroChecks().enableChecks();
-      }
       ScriptAnalysis analysis = analyzer.analyzeScript();
       JobPlan plan =
           analysis
               .findViewJob()
               .map(view -> planViewJob(analysis, view))
               .orElseGet(() -> planJob(analysis));
-      if ((plan.hasStream() || plan.hasViewJob())
-          && analyzer.getStoredZeroChecks().hasChangedScan()) {
-        return Optional.empty();
-      }
       if (!plan.hasStream()) {
         plan = plan.toBuilder().putAllLinesByRelation(analyzer.getLinesByRelation()).build();
       }
       CatalogTransaction transaction = analysis.buildCatalogTransaction(plan.hasStream());
-      return Optional.of(
-          new PlannedScript(
-              transaction.getSerializedSize() == 0
-                  ? plan
-                  : plan.toBuilder().setCatalogTransaction(transaction).build(),
-              !analysis.readsMetadata() && !analysis.getScope().readsCurrentTime()));
+      return new PlannedScript(
+          transaction.getSerializedSize() == 0
+              ? plan
+              : plan.toBuilder().setCatalogTransaction(transaction).build(),
+          !analysis.readsMetadata() && !analysis.getScope().readsCurrentTime());
     }
   }
 

@@ -11,7 +11,6 @@ import dev.keelson.planner.SqlException;
 import dev.keelson.planner.binder.BindException;
 import dev.keelson.planner.binder.BoundQuery;
 import dev.keelson.planner.binder.QueryBinder;
-import dev.keelson.planner.dialect.StoredZeroChecks.Origin;
 import dev.keelson.planner.dialect.TrinoSession;
 import dev.keelson.planner.expression.ExpansionLimit;
 import dev.keelson.planner.expression.RexTranslator;
@@ -23,7 +22,6 @@ import dev.keelson.planner.script.QueryText;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Supplier;
 import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.runtime.CalciteContextException;
 import org.apache.calcite.sql.SqlCall;
@@ -77,7 +75,6 @@ public final class QueryCompiler {
                   .translateQuery(
                       bound.relation(),
                       scan -> describeScan(scan, scriptScope),
-                      scriptScope.getStoredZeroChecks(),
                       relation -> translator.translateQuery(relation, name))
               : translator.translateQuery(bound.relation(), name);
       streamFindings.mixesTextWithNumbers |= expressions.mixesTextWithNumbers();
@@ -99,37 +96,20 @@ public final class QueryCompiler {
     Relation latest = scope.findRelation(scan.name()).orElseThrow();
     if (latest instanceof AliasedRows rows) {
       return Nodes.concatenate(
-          List.of(
-              describeColumns(
-                  rows.listHiddenColumns(), rows::node, Origin.CORRECTED_TABLE, Optional.empty())),
+          List.of(describeColumns(rows.node().getColumnCount(), Optional.empty())),
           Lists.transform(
-              rows.aliases(),
-              alias ->
-                  describeColumns(
-                      alias.columns(),
-                      () -> rows.node().selectColumns(alias.listIndexes()),
-                      Origin.CORRECTED_TABLE,
-                      alias.query())));
+              rows.aliases(), alias -> describeColumns(alias.columns().size(), alias.query())));
     }
-    Relation relation = scan.version().map(latest::getVersion).orElse(latest);
     return List.of(
         describeColumns(
-            relation.getColumns(),
-            relation::getNode,
-            Origin.TABLE,
+            scan.version().map(latest::getVersion).orElse(latest).getColumns().size(),
             latest instanceof Relation.View view ? Optional.of(view) : Optional.empty()));
   }
 
   private static TrinoSession.ScanInput describeColumns(
-      List<Field> columns,
-      Supplier<LogicalNode> rows,
-      Origin tableOrigin,
-      Optional<Relation.View> query) {
+      int columnCount, Optional<Relation.View> query) {
     return new TrinoSession.ScanInput(
-        columns,
-        rows,
-        query.isPresent() ? Origin.QUERY : tableOrigin,
-        query.filter(view -> !view.dialectTypes().isEmpty()).map(Relation.View::node));
+        columnCount, query.filter(view -> !view.dialectTypes().isEmpty()).map(Relation.View::node));
   }
 
   /** The caller keeps no reference to the tree, which is then garbage during the translation. */

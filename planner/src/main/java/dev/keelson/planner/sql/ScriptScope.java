@@ -7,7 +7,6 @@ import dev.keelson.columnar.KeelsonException;
 import dev.keelson.execution.expression.function.UserFunction;
 import dev.keelson.planner.binder.Environment;
 import dev.keelson.planner.catalog.TableName;
-import dev.keelson.planner.dialect.StoredZeroChecks;
 import dev.keelson.planner.dialect.TrinoSession;
 import dev.keelson.planner.expression.FunctionAliases;
 import dev.keelson.planner.expression.OperatorTable;
@@ -54,7 +53,6 @@ public final class ScriptScope implements Environment {
       new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
   private final ViewDependencies viewDependencies = new ViewDependencies();
   private final RandomCalls randomCalls = new RandomCalls();
-  private final StoredZeroChecks storedZeroChecks = new StoredZeroChecks();
   private final BooleanSupplier readsUnboundedTable;
   private final int sqlVersion;
   private final PlanningRules rules;
@@ -113,10 +111,6 @@ public final class ScriptScope implements Environment {
   /** {@code resolver} gets the results of {@link #qualifyName}. */
   public void setCatalogResolver(Function<TableName, Optional<Relation>> resolver) {
     catalogResolver = resolver;
-  }
-
-  public StoredZeroChecks getStoredZeroChecks() {
-    return storedZeroChecks;
   }
 
   public SqlDialect getDialect() {

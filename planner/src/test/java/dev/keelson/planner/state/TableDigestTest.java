@@ -44,8 +44,6 @@ class TableDigestTest {
           "planned_commands",
           // Only a batch task sets this.
           "has_former_values",
-          // Only a batch job sets this.
-          "positive_zero_columns",
           // No read uses these.
           "comment",
           "column_comments",

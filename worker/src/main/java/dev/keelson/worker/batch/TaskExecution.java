@@ -27,7 +27,6 @@ import dev.keelson.spi.TableSink;
 import dev.keelson.spi.TableSource;
 import dev.keelson.spi.TaskSplits;
 import dev.keelson.spi.WriterNames;
-import dev.keelson.spi.read.NegativeZeroCheck;
 import dev.keelson.spi.read.ReaderWarnings;
 import dev.keelson.spi.read.ScanConsumer;
 import dev.keelson.spi.read.SplitReader;
@@ -275,10 +274,7 @@ final class TaskExecution implements AttemptBody {
     PlanNode node = stage.getFragment().getNodes(nodeIndex);
     ExchangeInput input = inputs.get(nodeIndex);
     if (node.hasScan()) {
-      NegativeZeroCheck.runScan(
-          node.getScan().getTable(),
-          () ->
-              readSplits(nodeIndex, node.getScan(), runner.listScanConditions(nodeIndex), output));
+      readSplits(nodeIndex, node.getScan(), runner.listScanConditions(nodeIndex), output);
     } else if (input != null && input.isDivided()) {
       input.readPartition(
           requireNonNull(sliceReads.get(nodeIndex)).getPartitionStart() + passIndex, output);

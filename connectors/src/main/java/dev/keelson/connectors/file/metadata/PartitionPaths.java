@@ -15,7 +15,6 @@ import dev.keelson.formats.RangeFilter;
 import dev.keelson.formats.ValueRange;
 import dev.keelson.formats.text.TextValues;
 import dev.keelson.protocol.connector.PartitionValue;
-import dev.keelson.spi.read.NegativeZeroCheck;
 import java.math.BigDecimal;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
@@ -120,10 +119,6 @@ public final class PartitionPaths {
     for (PartitionValue value : partitionValues) {
       if (value.getColumn().equalsIgnoreCase(column.name())) {
         try {
-          if (value.hasText() && NegativeZeroCheck.isChecked(column.name())) {
-            NegativeZeroCheck.checkObject(
-                column.name(), ValueText.parseValue(column.type(), value.getText()));
-          }
           return Optional.of(
               ColumnValues.createConstant(
                   column.type(),
