@@ -6,6 +6,8 @@
 
 **Cause.** `RejectedChanges` identifies a row by the hash of its record key, not by its primary key.
 
-**Fix:** open.
+**Fix.** Unless the record key is JSON with the primary key, an entry also has a hash of the primary key in `after` or `before`. The record key's hash still selects the records to parse.
 
-**Test.** `system-tests/known-issues/kafka/shared_record_key_rejects_other_rows.py`.
+**What remains.** A dead letter without a readable primary key applies to all rows of its record key, until a change of any of them has the values. Keeping the entry longer would reject valid updates indefinitely.
+
+**Test.** `KafkaFormatsTest.rejectsOmittedValueOnlyOfRejectedRowIfRecordKeyIsShared`.

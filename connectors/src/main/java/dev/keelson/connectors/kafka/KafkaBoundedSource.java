@@ -162,7 +162,9 @@ final class KafkaBoundedSource implements TableSource.Copied, VersionedSource {
         .setTable(definition.toBuilder().clearOptions())
         .putAllStartOffsets(startOffsets)
         .putAllEndOffsets(OffsetSelector.indexOffsets(end.get().offsets()))
-        .setStartsAtEarliestOffset(options.startsAtEarliestOffset())
+        .setHasMovableStart(
+            options.startsAtEarliestOffset()
+                || options.start() instanceof OffsetSelector.TimestampSelector)
         .setEndsAtLatestOffset(options.endsAtLatestOffset())
         .setSkipsTombstones(options.skipsTombstones())
         .setRefusesTransactions(refusesTransactions)

@@ -2,9 +2,11 @@ package dev.keelson.connectors.kafka;
 
 import static dev.keelson.connectors.TestTables.assertFailure;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
 import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.TestTables;
 import dev.keelson.connectors.kafka.metadata.OffsetSelector;
 import dev.keelson.protocol.connector.KafkaRange;
@@ -44,6 +46,24 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Batch reads of a topic whose transactions are open, ending or hanging. */
 class KafkaBatchReadTest extends KafkaFaultFixture {
+  private static final Map<String, String> TIMESTAMP_START_OPTIONS =
+      Map.of("scan.startup.mode", "timestamp", "scan.startup.timestamp-millis", "1");
+  private static final TablePins SHARED_WRITER_PINS =
+      new TablePins() {
+        @Override
+        public void pinTable(String tableIdentity) {}
+
+        @Override
+        public boolean sharesWriterWithOtherInput(String tableIdentity) {
+          return true;
+        }
+
+        @Override
+        public OptionalLong findOldestPinMillis(String tableIdentity) {
+          return OptionalLong.empty();
+        }
+      };
+
   @Test
   void batchReadIncludesACommitBehindAnotherProducersTransaction() throws Exception {
     try (KafkaProducer<String, String> producer = openTransaction(topic)) {
@@ -271,23 +291,7 @@ class KafkaBatchReadTest extends KafkaFaultFixture {
       boolean rollsSegment, boolean opensBeforeCommit, int expectedCommitCount) throws Exception {
     publishAfterCompaction();
     tables =
-        new TestTables(
-            new ObjectStores(Map.of()),
-            ObjectUris.toUri(directory),
-            new TablePins() {
-              @Override
-              public void pinTable(String tableIdentity) {}
-
-              @Override
-              public boolean sharesWriterWithOtherInput(String tableIdentity) {
-                return true;
-              }
-
-              @Override
-              public OptionalLong findOldestPinMillis(String tableIdentity) {
-                return OptionalLong.empty();
-              }
-            });
+        new TestTables(new ObjectStores(Map.of()), ObjectUris.toUri(directory), SHARED_WRITER_PINS);
     configureTopic(
         Map.of("segment.ms", rollsSegment ? "1" : "3600000", "min.compaction.lag.ms", "3600000"));
     // Broker 2 applies the metadata log in order.
@@ -461,19 +465,89 @@ class KafkaBatchReadTest extends KafkaFaultFixture {
     sendRecord("b", "{}");
     configureTopic(Map.of("cleanup.policy", "compact,delete", "min.compaction.lag.ms", "0"));
     replaceRecord("b", 2);
-    FutureTask<Boolean> deletion =
-        new FutureTask<>(
-            () -> {
-              TopicPartition partition = new TopicPartition(topic, 0);
-              admin.deleteRecords(Map.of(partition, RecordsToDelete.beforeOffset(1))).all().get();
-              return true;
-            });
+    FutureTask<Boolean> deletion = new FutureTask<>(this::deleteFirstRecord);
 
     assertThat(readWithChangeDuringCopy(deletion))
         .extracting(List::getFirst)
         .contains(2L)
         .doesNotContain(1L);
     assertThat(deletion.get()).isTrue();
+  }
+
+  @Test
+  void copyFromTimestampOmitsTheRecordsThatRetentionDeletes() throws Exception {
+    assertThat(readWithDeletionAfterCopy(TIMESTAMP_START_OPTIONS, TablePins.NONE, "c"))
+        .extracting(List::getFirst)
+        .contains(2L, 3L)
+        .doesNotContain(1L);
+  }
+
+  /** The known issue topics-2. */
+  @Test
+  void copyForGroupWithoutOffsetsFailsIfRetentionDeletesRecord() {
+    Map<String, String> startOptions =
+        Map.of(
+            "scan.startup.mode",
+            "group-offsets",
+            OffsetSelector.GROUP_ID,
+            topic,
+            OffsetSelector.OFFSET_RESET,
+            "earliest");
+
+    assertThatThrownBy(() -> readWithDeletionAfterCopy(startOptions, TablePins.NONE, "c"))
+        .hasMessageContaining("the record at offset 0 of partition 0 has been removed");
+  }
+
+  @Test
+  void copyWithSharedWriterOmitsDeletedRecordOfUnchangedKey() throws Exception {
+    assertThat(readWithDeletionAfterCopy(TIMESTAMP_START_OPTIONS, SHARED_WRITER_PINS, "c"))
+        .extracting(List::getFirst)
+        .contains(2L)
+        .doesNotContain(1L, 3L);
+  }
+
+  @Test
+  void copyWithSharedWriterFailsIfRetentionDeletesRecordOfUpdatedKey() {
+    assertThatThrownBy(() -> readWithDeletionAfterCopy(Map.of(), SHARED_WRITER_PINS, "a"))
+        .isInstanceOfSatisfying(
+            KeelsonException.class,
+            e -> assertThat(e.getErrorCode()).isEqualTo(ErrorCode.INPUT_CHANGED))
+        .hasMessageContaining("retention has deleted the record at offset 0");
+  }
+
+  /**
+   * Copies the id 1 under the key a, an offset gap and the id 2. Before their verification, {@code
+   * laterKey} gets the id 3, and the first record is deleted.
+   */
+  private List<List<Object>> readWithDeletionAfterCopy(
+      Map<String, String> startOptions, TablePins pins, String laterKey) throws Exception {
+    configureTopic(
+        Map.of(
+            "cleanup.policy",
+            "compact,delete",
+            "segment.ms",
+            "1",
+            "min.cleanable.dirty.ratio",
+            "0"));
+    sendRecord("a", "{\"id\":1}");
+    sendRecord("b", "{}");
+    replaceRecord("b", 2);
+    TableDefinition table = declareBounded().putAllOptions(startOptions).build();
+    FutureTask<Boolean> deletion =
+        new FutureTask<>(
+            () -> {
+              sendRecord(laterKey, "{\"id\":3}");
+              return deleteFirstRecord();
+            });
+    List<List<Object>> rows = readWithChangeDuringCopy(deletion, table, pins);
+    assertThat(deletion.get()).isTrue();
+    return rows;
+  }
+
+  private boolean deleteFirstRecord() throws Exception {
+    TopicPartition partition = new TopicPartition(topic, 0);
+    admin.deleteRecords(Map.of(partition, RecordsToDelete.beforeOffset(1))).all().get();
+    return true;
   }
 
   /** Sends the id 1 under the key a, and more bytes than the copier fetches ahead. */
@@ -497,8 +571,13 @@ class KafkaBatchReadTest extends KafkaFaultFixture {
     }
   }
 
-  /** Runs {@code change} when the copier writes its first file. */
   private List<List<Object>> readWithChangeDuringCopy(FutureTask<Boolean> change) {
+    return readWithChangeDuringCopy(change, declareBounded().build(), TablePins.NONE);
+  }
+
+  /** Runs {@code change} when the copier writes its first file. */
+  private List<List<Object>> readWithChangeDuringCopy(
+      FutureTask<Boolean> change, TableDefinition table, TablePins pins) {
     ObjectStore files = new ObjectStores(Map.of());
     ObjectStore store =
         Reflection.newProxy(
@@ -509,7 +588,7 @@ class KafkaBatchReadTest extends KafkaFaultFixture {
               }
               return method.invoke(files, arguments);
             });
-    return new TestTables(store, ObjectUris.toUri(directory)).readRows(declareBounded().build());
+    return new TestTables(store, ObjectUris.toUri(directory), pins).readRows(table);
   }
 
   @Test

@@ -62,47 +62,67 @@ final class ExpiredTombstoneCheck {
     }
   }
 
-  /** Throws unless the last record of each key in each view is known to have lost no tombstone. */
-  void checkViews(List<KafkaCopy.View> views) {
-    sorter.drainChanges(changes -> checkChanges(changes, views));
+  /**
+   * Throws unless the last record of each key in each view is known to have lost no tombstone. A
+   * view with a movable start omits the records before {@code earliestOffsets}. If it ends at the
+   * latest offsets, that must not omit a key which the topic has had all the time.
+   */
+  void checkViews(List<KafkaCopy.View> views, Map<Integer, Long> earliestOffsets) {
+    sorter.drainChanges(changes -> checkChanges(changes, views, earliestOffsets));
   }
 
-  private void checkChanges(Iterator<KeyChange> changes, List<KafkaCopy.View> views) {
+  private void checkChanges(
+      Iterator<KeyChange> changes, List<KafkaCopy.View> views, Map<Integer, Long> earliestOffsets) {
     ByteString key = ByteString.EMPTY;
     long remainingOffset = -1;
+    long lastRemainingOffset = -1;
     long successorOffset = Long.MAX_VALUE;
     while (changes.hasNext()) {
       KeyChange change = changes.next();
       if (!change.key().equals(key)) {
         key = change.key();
         remainingOffset = -1;
+        lastRemainingOffset = -1;
         successorOffset = Long.MAX_VALUE;
       }
       if (change.position() % 2 != 0) {
         remainingOffset = change.offset();
+        lastRemainingOffset = Math.max(lastRemainingOffset, remainingOffset);
         continue;
       }
-      if (!change.isDeletion()
-          && change.offset() != remainingOffset
-          && change.offset() < gapEndOffsets.getOrDefault(change.partition(), 0L)) {
-        checkRemovedRecord(change, successorOffset, views);
+      if (!change.isDeletion() && change.offset() != remainingOffset) {
+        boolean isDeleted = change.offset() < earliestOffsets.getOrDefault(change.partition(), 0L);
+        for (KafkaCopy.View view : views) {
+          long endOffset = view.getEndOffsetsOrDefault(change.partition(), 0);
+          if (change.offset() < view.getStartOffsetsOrDefault(change.partition(), 0)
+              || change.offset() >= endOffset
+              || successorOffset < endOffset) {
+            continue;
+          }
+          if (!isDeleted || !view.getHasMovableStart()) {
+            checkUnverifiedRecord(change, endOffset);
+          } else if (view.getEndsAtLatestOffset() && lastRemainingOffset >= endOffset) {
+            throw createOmittedKeyError(change);
+          }
+        }
       }
       successorOffset = change.offset();
     }
   }
 
-  private void checkRemovedRecord(
-      KeyChange change, long successorOffset, List<KafkaCopy.View> views) {
-    for (KafkaCopy.View view : views) {
-      long endOffset = view.getEndOffsetsOrDefault(change.partition(), 0);
-      if (change.offset() >= view.getStartOffsetsOrDefault(change.partition(), 0)
-          && change.offset() < endOffset
-          && successorOffset >= endOffset) {
-        throw createError(
-            table,
-            "the record at offset %d of partition %d has been removed, and the copy has no later record of its key before offset %d"
-                .formatted(change.offset(), change.partition(), endOffset));
-      }
+  private void checkUnverifiedRecord(KeyChange change, long endOffset) {
+    if (change.offset() < gapEndOffsets.getOrDefault(change.partition(), 0L)) {
+      throw createError(
+          table,
+          "the record at offset %d of partition %d has been removed, and the copy has no later record of its key before offset %d"
+              .formatted(change.offset(), change.partition(), endOffset));
     }
+  }
+
+  private KeelsonException createOmittedKeyError(KeyChange change) {
+    return new KeelsonException(
+        ErrorCode.INPUT_CHANGED,
+        "%s: retention has deleted the record at offset %d of partition %d during the copy, and its key's later record belongs to a commit that the job's other tables lack. Raise the topic's retention.ms and retention.bytes, or read the topic in a job of its own"
+            .formatted(table, change.offset(), change.partition()));
   }
 }

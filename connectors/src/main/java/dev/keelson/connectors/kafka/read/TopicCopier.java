@@ -96,6 +96,8 @@ public final class TopicCopier implements TableCopier {
     finishScan();
     if (!lastGapEnds.isEmpty() && hasRemovedRecords()) {
       checkRemovedRecords(memory);
+    } else {
+      earliestOffsets.clear();
     }
     file.clearAndShrink();
     RowSelector selector =
@@ -108,14 +110,23 @@ public final class TopicCopier implements TableCopier {
   }
 
   private KafkaCopy.View resolveOffsets(KafkaCopy.View view) {
-    KafkaCopy.View.Builder resolved = view.toBuilder();
-    if (view.getStartsAtEarliestOffset()) {
-      resolved.putAllStartOffsets(earliestOffsets);
-    }
-    if (view.getEndsAtLatestOffset()) {
-      resolved.putAllEndOffsets(movableEndOffsets);
+    KafkaCopy.View.Builder resolved = resolveEndOffsets(view).toBuilder();
+    if (view.getHasMovableStart()) {
+      resolved.putAllStartOffsets(skipDeletedRecords(view.getStartOffsetsMap()));
     }
     return resolved.build();
+  }
+
+  private KafkaCopy.View resolveEndOffsets(KafkaCopy.View view) {
+    return view.getEndsAtLatestOffset()
+        ? view.toBuilder().putAllEndOffsets(movableEndOffsets).build()
+        : view;
+  }
+
+  private Map<Integer, Long> skipDeletedRecords(Map<Integer, Long> offsets) {
+    Map<Integer, Long> result = new HashMap<>(offsets);
+    earliestOffsets.forEach((partition, offset) -> result.merge(partition, offset, Math::max));
+    return result;
   }
 
   private void finishScan() {
@@ -226,6 +237,9 @@ public final class TopicCopier implements TableCopier {
             gapEndOffsets,
             new KeyChangeSorter(copy.store(), copy.uri(), sortBytes, this::checkCancellation));
     scanRemainingRecords(gapEndOffsets, check::addRemainingRecord);
+    if (plan.getSharesWriter()) {
+      scanRecordsAfterEnd(check::addRemainingRecord);
+    }
 
     // The successors of the records that were removed during that scan. They became stable after
     // the stopwatch had started, so that is the earliest start of their retention.
@@ -242,7 +256,8 @@ public final class TopicCopier implements TableCopier {
       checkCancellation();
       copy.readRecords(fileIndex, _ -> true, check::addCopiedRecord);
     }
-    check.checkViews(Lists.transform(plan.getViewsList(), this::resolveOffsets));
+    check.checkViews(
+        Lists.transform(plan.getViewsList(), this::resolveEndOffsets), earliestOffsets);
   }
 
   /** Continues to the topic's current end, if the end offsets may move. */
@@ -263,12 +278,29 @@ public final class TopicCopier implements TableCopier {
     Map<Integer, Long> currentOffsets =
         OffsetSelector.indexOffsets(OffsetSelector.selectEarliest().resolveOffsets(table));
     earliestOffsets.putAll(Maps.filterKeys(currentOffsets, scanEndOffsets::containsKey));
-    Map<Integer, Long> scanStartOffsets = new HashMap<>(startOffsets);
-    earliestOffsets.forEach(
-        (partition, offset) -> scanStartOffsets.merge(partition, offset, Math::max));
+    scanRecords(startOffsets, scanEndOffsets, output);
+  }
+
+  /** Scans only the partitions in which retention has deleted copied records. */
+  private void scanRecordsAfterEnd(RecordConsumer output) {
+    Map<Integer, Long> scanEndOffsets =
+        Maps.filterKeys(
+            OffsetSelector.indexOffsets(OffsetSelector.selectLatest().resolveOffsets(table)),
+            partition ->
+                movableEndOffsets.containsKey(partition)
+                    && earliestOffsets.getOrDefault(partition, 0L)
+                        > startOffsets.getOrDefault(partition, 0L));
+    scanRecords(movableEndOffsets, scanEndOffsets, output);
+  }
+
+  private void scanRecords(
+      Map<Integer, Long> scanStartOffsets,
+      Map<Integer, Long> scanEndOffsets,
+      RecordConsumer output) {
     RecordScanner.scanRanges(
         table,
-        RecordScanner.listRanges(plan.getTopicId(), scanStartOffsets, scanEndOffsets),
+        RecordScanner.listRanges(
+            plan.getTopicId(), skipDeletedRecords(scanStartOffsets), scanEndOffsets),
         record -> {
           checkCancellation();
           output.acceptRecord(record);
