@@ -6,6 +6,6 @@
 
 **Cause.** Since the fix of inputs-1, `FileSelection` requires a file for each use of a view.
 
-**Fix.** Open.
+**Fix.** A use that constants switch off needs no file. The branch for rejected partitions stays refused: it looks like a second day whose upload is missing, and taking the key then would lose that day silently.
 
-**Test.** `system-tests/known-issues/files/keyed_load_refused_for_unused_branch.py`.
+**Test.** `FileLoadTest.runsKeyedLoadWhoseConstantColumnSwitchesOffAUseOfItsView`. The remainder: `system-tests/known-issues/files/keyed_load_refused_for_unused_branch.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** `RecordLayout.describePositions` has the index of a column, but not the encoding of the columns before it.
 
-**Fix.** Open.
+**Fix.** The position is the encoding and nullability of every field up to the column. Integer types have one encoding, so widening one keeps the state.
 
-**Test.** `system-tests/known-issues/streams/view_ignores_avro_nullability.py`.
+**Test.** `ViewMaintenanceTest.refusesRefreshAfterPrecedingPositionalColumnChangesItsEncoding`.

@@ -1,16 +1,11 @@
 """digests-1: a keyed load is refused although its files have arrived, if one of a view's uses selects no file.
 
-TRIGGER=rejects routes the rows without a day to a second table. TRIGGER=mode selects one of two INSERTs by a constant column.
---control leaves the second INSERT out.
+The view routes the rows without a day to a second table. --control leaves the second INSERT out.
 """
-
-import os
 
 from harness.cluster import Cluster, RequestRefused
 from harness.scenario import Environment, run_scenario
 from harness.tables import format_delta_options, format_options, read_delta_rows
-
-EXPRESSIONS = {"rejects": "CASE WHEN day IS NULL THEN 'rejects' ELSE 'scans' END", "mode": "'scans'"}
 
 
 def check_load_succeeds(environment: Environment, is_control: bool) -> tuple[bool, str, object]:
@@ -22,7 +17,7 @@ def check_load_succeeds(environment: Environment, is_control: bool) -> tuple[boo
         INSERT INTO {name} SELECT parcel FROM routed WHERE target = '{name}'""" for name in (["scans"] if is_control else ["scans", "rejects"]))
     try:
         cluster.run_job(f"""SET 'batch.load-key' = 'scans-2027-01-04'; CREATE TABLE landing (parcel INT, day DATE) {options};
-            CREATE VIEW routed AS SELECT parcel, {EXPRESSIONS[os.environ.get("TRIGGER", "rejects")]} AS target FROM landing; {inserts}""")
+            CREATE VIEW routed AS SELECT parcel, CASE WHEN day IS NULL THEN 'rejects' ELSE 'scans' END AS target FROM landing; {inserts}""")
     except RequestRefused as error:
         return False, "parcel 4", error
     rows = read_delta_rows(directory / "scans")

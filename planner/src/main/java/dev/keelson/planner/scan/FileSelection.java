@@ -66,7 +66,9 @@ public record FileSelection(
   }
 
   public Optional<Delivery> findDelivery() {
-    return source.findDelivery(conditions, this::maySelectFile);
+    // A use that constants switch off needs no file.
+    boolean isSwitchedOff = !maySelectFile(_ -> Optional.empty());
+    return source.findDelivery(conditions, constants -> isSwitchedOff || maySelectFile(constants));
   }
 
   /** Returns false only if no row with the constant values of a file passes the conditions. */

@@ -258,6 +258,23 @@ class FileLoadTest {
     assertThat(readLoadedRows()).containsExactly("7");
   }
 
+  @Test
+  void runsKeyedLoadWhoseConstantColumnSwitchesOffAUseOfItsView() throws IOException {
+    String script =
+        declareKeyedLoad("DATE")
+            + declareTable("rejects (n INT)", "rejects", "'csv'")
+            + """
+            CREATE VIEW v AS SELECT n, day, 'scans' AS target FROM t;
+            INSERT INTO o SELECT n FROM v WHERE target = 'scans' AND day = DATE '2027-02-04';
+            INSERT INTO rejects SELECT n FROM v WHERE target = 'rejects'""";
+    writeFile("in/day=2027-01-03/a.csv", "6");
+
+    assertThatThrownBy(() -> runScript(script)).hasMessageContaining("no data file");
+    writeFile("in/day=2027-02-04/a.csv", "7");
+    runScript(script);
+    assertThat(readLoadedRows()).containsExactly("7");
+  }
+
   /** The expected failure of the known issue inputs-1. The load should be refused. */
   @Test
   void runsKeyedLoadBeforeUploadOfPartitionThatASubquerySelects() throws IOException {

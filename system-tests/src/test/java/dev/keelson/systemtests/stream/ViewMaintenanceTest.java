@@ -212,6 +212,27 @@ class ViewMaintenanceTest {
     }
   }
 
+  @Test
+  void refusesRefreshAfterPrecedingPositionalColumnChangesItsEncoding() throws Exception {
+    try (KafkaServer kafka = KafkaServer.start();
+        KafkaProducer<String, String> producer = createProducer(kafka)) {
+      kafka.createTopic("scans", 1);
+      // The Avro encoding of the integers 1, 50 and 3.
+      producer.send(new ProducerRecord<>("scans", "\2\144\6")).get();
+      String format = "'format' = 'avro'";
+      declareTopic(kafka, "depot INT NOT NULL, cents INT NOT NULL, lane INT NOT NULL", format);
+      runFill(ON_DEMAND_VIEW);
+      declareTopic(kafka, "depot BIGINT NOT NULL, cents INT NOT NULL, lane INT NOT NULL", format);
+      runFill(REFRESH);
+
+      declareTopic(kafka, "depot BIGINT, cents INT NOT NULL", format);
+
+      assertThatThrownBy(() -> runFill(REFRESH)).hasMessageContaining("cannot be continued");
+      runFill(REFRESH + " FULL");
+      assertThat(readTotal()).isEqualTo("3");
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"", "value."})
   void continuesWithDebeziumOptionsThatErrorsAdvise(String prefix) throws Exception {

@@ -3,6 +3,7 @@ package dev.keelson.connectors.kafka.metadata;
 import com.google.common.base.Ascii;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
@@ -28,6 +29,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -158,7 +160,7 @@ public final class RecordLayout {
   }
 
   /**
-   * Returns the indexes of {@code columnName} in the Avro key and value whose schemas are derived
+   * Returns the positions of {@code columnName} in the Avro key and value whose schemas are derived
    * from the declaration, without validating the options. The option {@code key.fields} orders the
    * key of any table other than one of upserts.
    */
@@ -177,8 +179,33 @@ public final class RecordLayout {
         isPositional(table, getValueFormatKey(table))
             && valueNames.contains(columnName)
             && Changelog.COLUMNS.stream().noneMatch(column -> column.name().equals(columnName));
-    return (hasKeyPosition ? "key " + keyNames.indexOf(columnName) : "")
-        + (hasValuePosition ? "value " + valueNames.indexOf(columnName) : "");
+    return (hasKeyPosition ? "key " + describePrefix(table, keyNames, columnName) : "")
+        + (hasValuePosition ? "value " + describePrefix(table, valueNames, columnName) : "");
+  }
+
+  /** A field's position depends on the encodings of all fields up to it, also of unread ones. */
+  private static List<String> describePrefix(
+      TableDefinition table, List<String> fieldNames, String lastName) {
+    Map<String, FieldDescriptor> columnsByName =
+        Maps.uniqueIndex(table.getColumnsList(), FieldDescriptor::getName);
+    return fieldNames.stream()
+        .limit(fieldNames.indexOf(lastName) + 1L)
+        .map(
+            name ->
+                (isNotNull(table, name) ? "" : "nullable ")
+                    + describeEncoding(Objects.requireNonNull(columnsByName.get(name))))
+        .toList();
+  }
+
+  /** Avro encodes all integers alike, and no precision changes the length of a value. */
+  private static String describeEncoding(FieldDescriptor field) {
+    return field.getType().getKind().replaceFirst("^(TINYINT|SMALLINT|INTEGER)$", "BIGINT")
+        + Lists.transform(field.getType().getFieldsList(), RecordLayout::describeEncoding);
+  }
+
+  private static boolean isNotNull(TableDefinition table, String columnName) {
+    return table.getNotNullColumnsList().contains(columnName)
+        || table.getPrimaryKeyList().contains(columnName);
   }
 
   private static boolean isPositional(TableDefinition table, String formatKey) {
@@ -270,10 +297,7 @@ public final class RecordLayout {
   private Set<String> listNotNullNames(boolean isKey) {
     return (isKey ? keyColumns : valueColumns)
         .stream()
-            .filter(
-                column ->
-                    table.getNotNullColumnsList().contains(column.name())
-                        || table.getPrimaryKeyList().contains(column.name()))
+            .filter(column -> isNotNull(table, column.name()))
             .map(column -> (isKey ? getKeyField(column) : column).name())
             .collect(Collectors.toSet());
   }
