@@ -1,6 +1,6 @@
 package dev.keelson.planner.migration;
 
-import dev.keelson.planner.stream.SinkLoops;
+import dev.keelson.planner.logical.SinkLoops;
 import dev.keelson.protocol.plan.ExchangeId;
 import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.plan.Stage;

@@ -3,7 +3,6 @@ package dev.keelson.worker.batch;
 import com.google.protobuf.ByteString;
 import dev.keelson.execution.join.SharedJoinBuilds;
 import dev.keelson.execution.memory.MemoryManager;
-import dev.keelson.execution.migration.PreviousKernels;
 import dev.keelson.protocol.control.InputStage;
 import dev.keelson.protocol.control.PartitionHistogram;
 import dev.keelson.protocol.control.StageDefinition;

@@ -1,4 +1,4 @@
-package dev.keelson.execution.migration;
+package dev.keelson.worker.batch;
 
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
@@ -11,14 +11,14 @@ import dev.keelson.spi.function.Release;
 import java.util.List;
 
 /** Gives a batch task the function results of e39a200f, whose workers may run its job too. */
-public final class PreviousKernels {
+final class PreviousKernels {
   private PreviousKernels() {}
 
   /**
    * Returns the stage to run, which differs from {@code stage} if its job was planned before
    * protocol version 7 became active. A call that already names a release keeps it.
    */
-  public static StageDefinition selectKernels(StageDefinition stage) {
+  static StageDefinition selectKernels(StageDefinition stage) {
     return stage.getSettings().getReleaseNumber() == 0
         ? stage.toBuilder().setFragment((Fragment) rewriteCalls(stage.getFragment())).build()
         : stage;

@@ -1,4 +1,4 @@
-package dev.keelson.planner.stream;
+package dev.keelson.planner.logical;
 
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
