@@ -111,19 +111,20 @@ class RackPauseTest {
     cluster.resumeNodes(leaderIds);
     // Ratis steps down when it notices the pause, which may be after the first status response.
     Stopwatch timeSinceResumption = Stopwatch.createStarted();
-    boolean areAllAlive = false;
-    while (!areAllAlive || timeSinceResumption.elapsed().toSeconds() < 4) {
+    Stopwatch timeSinceRegistration = Stopwatch.createUnstarted();
+    while (timeSinceRegistration.elapsed().toSeconds() < 4) {
       ClusterStatus status = cluster.getClient().getCluster();
       assertThat(status.epoch()).isLessThanOrEqualTo(pausedEpoch + 1);
-      areAllAlive =
-          status.nodes().stream().allMatch(node -> node.state().equals(NodeStatus.ALIVE_STATE));
-      if (!areAllAlive) {
+      if (!status.nodes().stream().allMatch(node -> node.state().equals(NodeStatus.ALIVE_STATE))) {
+        timeSinceRegistration.reset();
         // In the next epoch, a worker is UNKNOWN until it has registered again.
         assertThat(status.epoch()).isGreaterThan(pausedEpoch);
         assertThat(status.nodes())
             .extracting(NodeStatus::state)
             .isSubsetOf(NodeStatus.ALIVE_STATE, "UNKNOWN");
         assertThat(timeSinceResumption.elapsed()).isLessThan(Duration.ofSeconds(20));
+      } else if (!timeSinceRegistration.isRunning()) {
+        timeSinceRegistration.start();
       }
       Thread.sleep(100);
     }
