@@ -81,6 +81,7 @@ public final class GarbageCollector {
   private final DroppedTableSweeper droppedTables;
   private final Executor garbageExecutor;
   private CompletableFuture<Void> archiving = CompletableFuture.completedFuture(null);
+  private CompletableFuture<Void> packMerge = CompletableFuture.completedFuture(null);
   private final SweepSchedule expirySweeps;
   private final Set<String> resweptJobIds = ConcurrentHashMap.newKeySet();
   private long nextScanMillis;
@@ -170,6 +171,9 @@ public final class GarbageCollector {
     }
     if (!deletionGate.test(nowMillis)) {
       return;
+    }
+    if (packMerge.isDone()) {
+      packMerge = CompletableFuture.runAsync(requestArchive::mergePacks, garbageExecutor);
     }
     droppedTables.sweepTables(catalog, nowMillis);
     Sweep.Builder sweep = Sweep.newBuilder();

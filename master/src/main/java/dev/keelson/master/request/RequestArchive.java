@@ -16,19 +16,36 @@ import dev.keelson.protocol.log.LogRecord;
 import dev.keelson.storage.ObjectStore;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Keeps the request id of every job with sinks that has left the history, as one object in storage.
- * The objects are never deleted. Thread-safe; blocks on storage.
+ * Keeps the request id of every job with sinks that has left the history in the storage.
+ * Thread-safe; blocks on storage.
+ *
+ * <p>The ids are in a {@link RequestPackStore}. A load key has an object of its own, which is never
+ * deleted, because a cluster of any release that imports this one's catalog reads that object. So
+ * has an id that was archived before {@link #MIN_PACK_PROTOCOL_VERSION}.
  */
 public final class RequestArchive {
   // Bounds the record of one call.
   private static final int MAX_BATCH_SIZE = 1000;
 
+  private static final int MIN_PACK_PROTOCOL_VERSION = 7;
+
+  private static final Logger logger = LoggerFactory.getLogger(RequestArchive.class);
+
   private final LeaderContext context;
+  private final RequestPackStore packs;
+  private final AtomicBoolean hasNewPack = new AtomicBoolean();
 
   public RequestArchive(LeaderContext context) {
     this.context = context;
+    this.packs =
+        new RequestPackStore(
+            context.connectorContext().objectStore(), context.getClusterDirectory());
   }
 
   /** Moves the oldest expired requests from the replicated state to the storage. Idempotent. */
@@ -39,12 +56,20 @@ public final class RequestArchive {
       return;
     }
     ObjectStore store = context.connectorContext().objectStore();
+    boolean allowsPacks =
+        context.state().getCluster().getProtocolVersion() >= MIN_PACK_PROTOCOL_VERSION;
+    Predicate<ExpiredRequest> isPacked =
+        request -> allowsPacks && !RequestStore.isLoadRequestId(request.getRequestId());
     ParallelRequests.runInParallel(
-        requests,
+        requests.stream().filter(isPacked.negate()).toList(),
         request ->
             store.writeObject(
                 getUri(context.getClusterDirectory(), request.getRequestId()),
                 request.toByteArray()));
+    if (requests.stream().anyMatch(isPacked)) {
+      packs.addRequests(requests.stream().filter(isPacked).toList());
+      hasNewPack.set(true);
+    }
     context
         .log()
         .appendRecord(
@@ -53,6 +78,17 @@ public final class RequestArchive {
                     ArchivedRequests.newBuilder()
                         .addAllRequestIds(
                             Lists.transform(requests, ExpiredRequest::getRequestId))));
+  }
+
+  /** Merges packs if this instance has written one since the previous call. */
+  public void mergePacks() {
+    try {
+      if (hasNewPack.getAndSet(false)) {
+        packs.mergePacks();
+      }
+    } catch (KeelsonException e) {
+      logger.warn("Cannot merge the packs of archived request ids: {}", e.toString());
+    }
   }
 
   /**
@@ -68,7 +104,8 @@ public final class RequestArchive {
 
   private Optional<ExpiredRequest> readRequest(String requestId) {
     try {
-      return readObject(getUri(context.getClusterDirectory(), requestId));
+      return readObject(getUri(context.getClusterDirectory(), requestId))
+          .or(() -> packs.findRequest(requestId));
     } catch (KeelsonException e) {
       throw new RequestRefusedException(
           RequestRefusedException.Reason.OUTCOME_UNKNOWN,

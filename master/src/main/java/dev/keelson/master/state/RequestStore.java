@@ -75,6 +75,10 @@ public final class RequestStore implements StateComponent {
     return Strings.padStart("load-key:", MAX_REQUEST_ID_LENGTH, '-') + loadKey;
   }
 
+  public static boolean isLoadRequestId(String requestId) {
+    return requestId.startsWith(getLoadRequestId(""));
+  }
+
   /** Returns what remains of {@code job} under its own request id. */
   public static ExpiredRequest createExpiredRequest(JobRecord job) {
     return ExpiredRequest.newBuilder()

@@ -117,6 +117,27 @@ class GarbageCollectorTest {
   }
 
   @Test
+  void archivesTheRequestIdsOfManyJobsInFewFiles() {
+    fixture.context.log().appendRecord(LogRecord.newBuilder().setProtocolVersion(7));
+    for (int index = 0; index < 70; index++) {
+      fixture.submitJob("job-" + index, false, "a");
+      fixture.endJob("job-" + index, JobOutcome.CANCELLED);
+      sweep(2);
+    }
+    sweep(5);
+    fixture.failOver();
+
+    assertThat(listFiles("clusters")).hasSizeLessThan(20);
+    assertThat(fixture.context.state().getRequests().listUnarchivedRequests(1)).isEmpty();
+    RequestGate gate = new RequestGate(fixture.context);
+    for (int index = 0; index < 69; index++) {
+      String requestId = "job-" + index;
+      assertThatThrownBy(() -> gate.runAttempt(requestId, OptionalLong.empty(), Optional::empty))
+          .hasMessageContaining("belongs to job %s, which ended as CANCELLED", requestId);
+    }
+  }
+
+  @Test
   void expiresTheOldestWritingJobsBeyondTheByteLimitButNoResumableJob() {
     collector =
         new GarbageCollector(
