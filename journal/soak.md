@@ -95,4 +95,4 @@ The run **failed** on one series, the storage's file count.
 | Files in the storage | 111, 200, 375, 503 |
 
 The new files are in the archive of request ids (L33). Each writing job that leaves the history stores 70 bytes there, so that its id never creates a second job (P5).
-The shorter history of the fix for soak-1 brings that within the hour. The test is unchanged. Packing the entries into a bounded number of files would satisfy it, but changes a stored format, and was not attempted.
+The shorter history of the fix for soak-1 brings that within the hour. The test is unchanged. Packing the entries into a bounded number of files would satisfy it, but changes a stored format. [L33](bugs/masters/L33-request-archive-grows.md) has that fix.
