@@ -8,6 +8,7 @@ import dev.keelson.master.raft.LeadershipLostException;
 import dev.keelson.master.state.BlobStore;
 import dev.keelson.master.state.DeferredSubmission;
 import dev.keelson.master.state.JobRecords;
+import dev.keelson.planner.migration.ResumeMarker;
 import dev.keelson.planner.migration.StoredBatchPlan;
 import dev.keelson.planner.migration.StoredJob;
 import dev.keelson.planner.migration.StoredSinkLoops;
@@ -129,9 +130,10 @@ public final class JobManager {
   }
 
   private JobPlan readPlan(JobRecord job) {
-    return context
-        .blobs()
-        .takePrefetchedBlob(job.getSubmission().getPlan(), JobPlan.class, JobPlan.parser());
+    return ResumeMarker.removeMarker(
+        context
+            .blobs()
+            .takePrefetchedBlob(job.getSubmission().getPlan(), JobPlan.class, JobPlan.parser()));
   }
 
   private void recoverStreamJob(JobRecord job) {

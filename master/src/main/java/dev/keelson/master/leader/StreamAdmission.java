@@ -26,6 +26,7 @@ import dev.keelson.master.stream.resume.ResumeCompatibility;
 import dev.keelson.master.stream.resume.ResumedStream;
 import dev.keelson.master.stream.resume.StateTransfer;
 import dev.keelson.master.stream.resume.SuccessorPlanner;
+import dev.keelson.planner.migration.ResumeMarker;
 import dev.keelson.planner.state.FiniteRead;
 import dev.keelson.planner.state.StateDescriber;
 import dev.keelson.protocol.control.StreamCheckpoint;
@@ -203,7 +204,8 @@ final class StreamAdmission {
         .filter(Submission::hasPlan)
         .flatMap(
             submission ->
-                context.blobs().readBlobIfDecryptable(submission.getPlan(), JobPlan.parser()));
+                context.blobs().readBlobIfDecryptable(submission.getPlan(), JobPlan.parser()))
+        .map(ResumeMarker::removeMarker);
   }
 
   /**

@@ -410,7 +410,10 @@ final class SubmissionPlanner {
             ? BlobStore.MAX_RETAINED_INLINE_BYTES
             : BlobStore.MAX_TRANSIENT_INLINE_BYTES;
     JobPlan storedPlan =
-        MixedReleases.markStoredPlan(plan, context.state().getCluster().getProtocolVersion());
+        MixedReleases.markStoredPlan(
+            plan,
+            submission.getSuppressedChangeIdsList(),
+            context.state().getCluster().getProtocolVersion());
     submission.setPlan(context.blobs().writeEncryptedBlob(jobId, storedPlan, maxInlineBytes));
     steps.forEach(step -> submission.addPlanSteps(context.blobs().writeEncryptedBlob(jobId, step)));
   }

@@ -36,6 +36,12 @@ public record MeaningChange(
     return new MeaningChange(id, release, description, _ -> false, affectsAggregate, _ -> false);
   }
 
+  /** Returns this change, which also affects the jobs that {@code isAffected} selects. */
+  MeaningChange includeJobs(Predicate<StoredJob> isAffected) {
+    return new MeaningChange(
+        id, release, description, affectsCall, affectsAggregate, affectsJob.or(isAffected));
+  }
+
   /** Declares a change whose former behavior no longer exists. */
   static MeaningChange declareForJobs(
       String id, Release release, String description, Predicate<StoredJob> affectsJob) {

@@ -61,18 +61,28 @@ public final class MixedReleases {
   }
 
   /**
-   * Returns a plan to store, which a worker refuses if it would give other results. A leader of the
-   * previous release would place the job on any worker.
+   * Returns a plan to store, which a node of the previous release refuses if it would give other
+   * results. Its leader would place the job on any worker, and resume it with the former meaning.
+   *
+   * @param suppressedIds the changes whose former results the job keeps
    */
-  public static JobPlan markStoredPlan(JobPlan plan, int protocolVersion) {
-    return plan.hasStream()
-            && protocolVersion < MIN_PROTOCOL_VERSION
-            && !listChanges(plan, StreamCheckpoint.getDefaultInstance()).isEmpty()
-        ? plan.toBuilder()
+  public static JobPlan markStoredPlan(
+      JobPlan plan, List<String> suppressedIds, int protocolVersion) {
+    if (!plan.hasStream() || protocolVersion >= MIN_PROTOCOL_VERSION) {
+      return plan;
+    }
+    List<MeaningChange> changes = listChanges(plan, StreamCheckpoint.getDefaultInstance());
+    if (changes.isEmpty()) {
+      return plan;
+    }
+    JobPlan markedPlan =
+        plan.toBuilder()
             .setSettings(
                 plan.getSettings().toBuilder().addJarUris(DeploymentCheck.UPGRADE_MARKER_URI))
-            .build()
-        : plan;
+            .build();
+    return changes.stream().map(MeaningChange::id).allMatch(suppressedIds::contains)
+        ? markedPlan
+        : ResumeMarker.addMarker(markedPlan);
   }
 
   /** Returns a plan to deploy, which runs on no worker that would give other results. */

@@ -328,15 +328,17 @@ final class SqlChanges {
               "In Trino's dialect, a word boundary takes the superscripts 1 to 3 and the fractions of Latin-1 as parts of a word",
               matchFunction(BuiltInScalar.TRINO_REGEXP).and(matchText(1, "\\\\[bB]"))),
           declareForCalls(
-              "trino-decimal-casts",
-              Release.FIFTH,
-              "In Trino's dialect, a decimal with over 15 digits can give another last digit as a double, and one with over 7 as a real",
-              SqlChanges::isTrinoDecimalCast),
+                  "trino-decimal-casts",
+                  Release.FIFTH,
+                  "In Trino's dialect, a decimal with over 15 digits can give another last digit as a double, and one with over 7 as a real",
+                  SqlChanges::isTrinoDecimalCast)
+              .includeJobs(FoldedConstants::hasConvertedDecimal),
           declareForCalls(
-              "trino-two-digit-years",
-              Release.FIFTH,
-              "In Trino's dialect, yy in parse_datetime is a year from 80 years before the submission to 19 years after it, instead of 1970 to 2069",
-              matchFunction(BuiltInScalar.PATTERN_PARSE).and(matchArgument(4, _ -> true))));
+                  "trino-two-digit-years",
+                  Release.FIFTH,
+                  "In Trino's dialect, yy in parse_datetime is a year from 80 years before the submission to 19 years after it, instead of 1970 to 2069",
+                  matchFunction(BuiltInScalar.PATTERN_PARSE).and(matchArgument(4, _ -> true)))
+              .includeJobs(FoldedConstants::hasTwoDigitYear));
 
   private SqlChanges() {}
 

@@ -1,6 +1,8 @@
 package dev.keelson.planner.migration;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keelson.columnar.ColumnValues;
 import dev.keelson.columnar.DataType;
@@ -28,6 +30,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Random;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -209,6 +212,71 @@ final class MeaningChangesTest {
 
     assertThat(computeResult(plan, List.of("percentiles"))).isEqualTo("0.15000000000000002");
     assertThat(computeResult(plan, List.of())).isEqualTo("0.15");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          trino | CAST(k AS double) * DECIMAL '0.12345678901234567' | trino-decimal-casts
+          trino | try(CAST(z AS double) * DECIMAL '0.12345678901234567') | trino-decimal-casts
+          trino | CAST(z AS real) > CAST(DECIMAL '0.123456789' AS real) | trino-decimal-casts
+          trino | t < parse_datetime('2069', 'yyyy') | trino-two-digit-years
+          trino | t < CAST(parse_datetime('2069', 'yyyy') AS timestamp) | trino-two-digit-years
+          trino | CAST(k AS double) * 0.123456789012345 |
+          trino | CAST(z AS real) > CAST(0.1 AS real) |
+          trino | CAST(k AS double) < infinity() |
+          trino | t < parse_datetime('24', 'yy') |
+          trino | t < TIMESTAMP '9999-12-31 00:00:00' |
+          keelson | CAST(k AS DOUBLE) * 0.12345678901234567 |
+          keelson | t < TIMESTAMP '2069-01-01 00:00:00' |
+          """)
+  void findsChangeInConstantThatPreviousReleaseMayHaveFolded(
+      String dialect, String expression, @Nullable String changeId) {
+    String query = "SELECT k, %s FROM events".formatted(expression);
+    JobPlan plan = planQuery(query, Map.of("sql.dialect", dialect));
+
+    assertThat(MixedReleases.listChanges(plan, StreamCheckpoint.getDefaultInstance()))
+        .map(MeaningChange::id)
+        .isEqualTo(Optional.ofNullable(changeId).stream().toList());
+  }
+
+  /** A leader of e39a200f has the same conversion, and runs it only before a resume or an edit. */
+  @Test
+  void previousLeaderCannotConvertStoredPlanOfChangedJob() {
+    JobPlan plan = planTwoDigitYear();
+
+    JobPlan storedPlan = MixedReleases.markStoredPlan(plan, List.of(), 6);
+
+    assertThatThrownBy(() -> FirstReleaseFunctions.convertPlan(storedPlan.getStream()))
+        .hasMessageContaining(ResumeMarker.TYPE_NAME);
+    assertThat(ResumeMarker.removeMarker(storedPlan).getStream()).isEqualTo(plan.getStream());
+    // Its deployment of a running job applies only this step to the calls.
+    assertThatNoException()
+        .isThrownBy(
+            () ->
+                MeaningChanges.selectFormerKernels(
+                    storedPlan.getStream(),
+                    MeaningChanges.CHANGES.stream().map(MeaningChange::id).toList()));
+  }
+
+  @Test
+  void storedPlanHasNoResumeMarkerIfPreviousLeaderGivesSameResults() {
+    JobPlan plan = planTwoDigitYear();
+    JobPlan unchangedPlan = planQuery("SELECT k, z FROM events", Map.of("sql.dialect", "trino"));
+
+    assertThat(MixedReleases.markStoredPlan(unchangedPlan, List.of(), 6)).isEqualTo(unchangedPlan);
+    assertThat(MixedReleases.markStoredPlan(plan, List.of(), 7)).isEqualTo(plan);
+    assertThat(MixedReleases.markStoredPlan(plan, List.of("trino-two-digit-years"), 6).getStream())
+        .isEqualTo(plan.getStream());
+  }
+
+  private JobPlan planTwoDigitYear() {
+    return planQuery(
+        "SELECT COUNT(*), year(parse_datetime(z, 'yy')) FROM events GROUP BY 2",
+        Map.of("sql.dialect", "trino"));
   }
 
   /** The expected failure of the known issue L7: a stored plan does not show a folded call. */

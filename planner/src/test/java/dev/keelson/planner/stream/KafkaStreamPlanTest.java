@@ -280,7 +280,7 @@ final class KafkaStreamPlanTest {
     assertThat(plan.getMinWorkerReleaseNumber())
         .isEqualTo(isExcluded ? Release.CURRENT.getNumber() : 0);
     assertThat(
-            MixedReleases.markStoredPlan(planCopy(format), protocolVersion)
+            MixedReleases.markStoredPlan(planCopy(format), List.of(), protocolVersion)
                 .getSettings()
                 .getJarUrisList())
         .isEqualTo(isExcluded ? List.of(DeploymentCheck.UPGRADE_MARKER_URI) : List.of());
