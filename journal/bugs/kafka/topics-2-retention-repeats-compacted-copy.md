@@ -6,9 +6,9 @@
 
 **Cause.** `TopicCopier` moves a view's start past deleted records only for `earliest-offset`. For other starts, `ExpiredTombstoneCheck` takes them for compacted records without a successor.
 
-**Fix.** A start at a timestamp moves too, as it would in a later plan.
+**Fix.** A start at a timestamp moves too, as it would in a later plan. So does that of a partition without a group offset under `auto.offset.reset` = `earliest`; the plan lists such partitions.
 Moving the start had a fault of its own: with a shared writer the end cannot move, so a key that was updated after the end lost its only record. The copier now scans the records after the end, and fails the attempt at such a key.
 
-**What remains.** `specific-offsets` and `group-offsets` do not move, because a later plan could not read those offsets either. That is needless for a partition that starts by `auto.offset.reset` = `earliest`, which the plan does not record.
+Specific offsets and committed group offsets do not move, because a later plan could not read them either.
 
-**Test.** `KafkaBatchReadTest.copyFromTimestampOmitsTheRecordsThatRetentionDeletes`, `copyWithSharedWriterFailsIfRetentionDeletesRecordOfUpdatedKey` and `copyForGroupWithoutOffsetsFailsIfRetentionDeletesRecord`.
+**Test.** `KafkaBatchReadTest.copyFromTimestampOmitsTheRecordsThatRetentionDeletes`, `copyWithSharedWriterFailsIfRetentionDeletesRecordOfUpdatedKey`, `copyForGroupWithoutOffsetsOmitsTheRecordsThatRetentionDeletes` and `copyFromCommittedOffsetFailsIfRetentionDeletesRecord`.

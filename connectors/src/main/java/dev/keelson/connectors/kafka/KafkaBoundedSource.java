@@ -2,6 +2,7 @@ package dev.keelson.connectors.kafka;
 
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.ErrorCode;
@@ -35,6 +36,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Supplier;
@@ -162,13 +164,24 @@ final class KafkaBoundedSource implements TableSource.Copied, VersionedSource {
         .setTable(definition.toBuilder().clearOptions())
         .putAllStartOffsets(startOffsets)
         .putAllEndOffsets(OffsetSelector.indexOffsets(end.get().offsets()))
-        .setHasMovableStart(
-            options.startsAtEarliestOffset()
-                || options.start() instanceof OffsetSelector.TimestampSelector)
+        .addAllMovableStartPartitions(listMovableStartPartitions(startOffsets.keySet()))
         .setEndsAtLatestOffset(options.endsAtLatestOffset())
         .setSkipsTombstones(options.skipsTombstones())
         .setRefusesTransactions(refusesTransactions)
         .build();
+  }
+
+  /** Returns the partitions in which a later plan would start after the deleted records. */
+  private Set<Integer> listMovableStartPartitions(Set<Integer> partitions) {
+    if (options.startsAtEarliestOffset()
+        || options.start() instanceof OffsetSelector.TimestampSelector) {
+      return partitions;
+    }
+    return needsCopy()
+            && options.start() instanceof OffsetSelector.GroupSelector group
+            && group.resetsToEarliestOffset()
+        ? Sets.difference(partitions, group.listCommittedPartitions(table))
+        : Set.of();
   }
 
   /** The resumed job has already read the records that a constant start or end selects. */

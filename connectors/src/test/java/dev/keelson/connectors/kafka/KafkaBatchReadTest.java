@@ -34,6 +34,7 @@ import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -482,20 +483,34 @@ class KafkaBatchReadTest extends KafkaFaultFixture {
         .doesNotContain(1L);
   }
 
-  /** The known issue topics-2. */
   @Test
-  void copyForGroupWithoutOffsetsFailsIfRetentionDeletesRecord() {
-    Map<String, String> startOptions =
-        Map.of(
-            "scan.startup.mode",
-            "group-offsets",
-            OffsetSelector.GROUP_ID,
-            topic,
-            OffsetSelector.OFFSET_RESET,
-            "earliest");
+  void copyForGroupWithoutOffsetsOmitsTheRecordsThatRetentionDeletes() throws Exception {
+    assertThat(readWithDeletionAfterCopy(getGroupStartOptions(), TablePins.NONE, "c"))
+        .extracting(List::getFirst)
+        .contains(2L, 3L)
+        .doesNotContain(1L);
+  }
 
-    assertThatThrownBy(() -> readWithDeletionAfterCopy(startOptions, TablePins.NONE, "c"))
+  @Test
+  void copyFromCommittedOffsetFailsIfRetentionDeletesRecord() throws Exception {
+    admin
+        .alterConsumerGroupOffsets(
+            topic, Map.of(new TopicPartition(topic, 0), new OffsetAndMetadata(0)))
+        .all()
+        .get();
+
+    assertThatThrownBy(() -> readWithDeletionAfterCopy(getGroupStartOptions(), TablePins.NONE, "c"))
         .hasMessageContaining("the record at offset 0 of partition 0 has been removed");
+  }
+
+  private Map<String, String> getGroupStartOptions() {
+    return Map.of(
+        "scan.startup.mode",
+        "group-offsets",
+        OffsetSelector.GROUP_ID,
+        topic,
+        OffsetSelector.OFFSET_RESET,
+        "earliest");
   }
 
   @Test

@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
 import java.util.regex.Matcher;
@@ -39,7 +40,7 @@ public interface OffsetSelector {
       case "earliest-offset" -> selectEarliest();
       case "timestamp" -> new TimestampSelector(options.getLong(prefix + "timestamp-millis"));
       case "specific-offsets" -> createFixedSelector(prefix + "specific-offsets", options);
-      case "group-offsets" -> createGroupSelector(options);
+      case "group-offsets" -> new GroupSelector(options);
       default -> selectTransactionBoundary();
     };
   }
@@ -126,12 +127,42 @@ public interface OffsetSelector {
   /**
    * A partition without a committed offset is an error, unless {@link #OFFSET_RESET} selects one.
    */
-  private static OffsetSelector createGroupSelector(TableOptions options) {
-    String groupId = options.getString(GROUP_ID);
-    String reset = options.getChoice(OFFSET_RESET, "none", "earliest", "latest");
-    return (admin, partitions) -> {
-      Map<TopicPartition, OffsetAndMetadata> committed =
-          admin.listConsumerGroupOffsets(groupId).partitionsToOffsetAndMetadata().get();
+  final class GroupSelector implements OffsetSelector {
+    private final TableOptions options;
+    private final String groupId;
+    private final String reset;
+
+    private GroupSelector(TableOptions options) {
+      this.options = options;
+      groupId = options.getString(GROUP_ID);
+      reset = options.getChoice(OFFSET_RESET, "none", "earliest", "latest");
+    }
+
+    public boolean resetsToEarliestOffset() {
+      return reset.equals("earliest");
+    }
+
+    /** Returns the indexes of the partitions in which the group has an offset. */
+    public Set<Integer> listCommittedPartitions(KafkaTable table) {
+      return table
+          .callAdmin(admin -> table.runRequest(() -> readCommittedOffsets(admin)))
+          .entrySet()
+          .stream()
+          .filter(
+              entry -> entry.getKey().topic().equals(table.getTopic()) && entry.getValue() != null)
+          .map(entry -> entry.getKey().partition())
+          .collect(Collectors.toSet());
+    }
+
+    private Map<TopicPartition, OffsetAndMetadata> readCommittedOffsets(Admin admin)
+        throws ExecutionException, InterruptedException {
+      return admin.listConsumerGroupOffsets(groupId).partitionsToOffsetAndMetadata().get();
+    }
+
+    @Override
+    public Map<TopicPartition, Long> selectOffsets(Admin admin, List<TopicPartition> partitions)
+        throws ExecutionException, InterruptedException {
+      Map<TopicPartition, OffsetAndMetadata> committed = readCommittedOffsets(admin);
       Map<TopicPartition, Long> offsets =
           new HashMap<>(
               (reset.equals("latest") ? selectTransactionBoundary() : selectEarliest())
@@ -147,7 +178,7 @@ public interface OffsetSelector {
         }
       }
       return offsets;
-    };
+    }
   }
 
   private static OffsetSelector createFixedSelector(String key, TableOptions options) {

@@ -64,8 +64,8 @@ final class ExpiredTombstoneCheck {
 
   /**
    * Throws unless the last record of each key in each view is known to have lost no tombstone. A
-   * view with a movable start omits the records before {@code earliestOffsets}. If it ends at the
-   * latest offsets, that must not omit a key which the topic has had all the time.
+   * view omits the records before {@code earliestOffsets} where its start is movable. If it ends at
+   * the latest offsets, that must not omit a key which the topic has had all the time.
    */
   void checkViews(List<KafkaCopy.View> views, Map<Integer, Long> earliestOffsets) {
     sorter.drainChanges(changes -> checkChanges(changes, views, earliestOffsets));
@@ -99,7 +99,7 @@ final class ExpiredTombstoneCheck {
               || successorOffset < endOffset) {
             continue;
           }
-          if (!isDeleted || !view.getHasMovableStart()) {
+          if (!isDeleted || !view.getMovableStartPartitionsList().contains(change.partition())) {
             checkUnverifiedRecord(change, endOffset);
           } else if (view.getEndsAtLatestOffset() && lastRemainingOffset >= endOffset) {
             throw createOmittedKeyError(change);

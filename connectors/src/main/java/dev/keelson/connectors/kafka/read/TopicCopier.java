@@ -111,9 +111,10 @@ public final class TopicCopier implements TableCopier {
 
   private KafkaCopy.View resolveOffsets(KafkaCopy.View view) {
     KafkaCopy.View.Builder resolved = resolveEndOffsets(view).toBuilder();
-    if (view.getHasMovableStart()) {
-      resolved.putAllStartOffsets(skipDeletedRecords(view.getStartOffsetsMap()));
-    }
+    resolved.putAllStartOffsets(
+        Maps.filterKeys(
+            skipDeletedRecords(view.getStartOffsetsMap()),
+            view.getMovableStartPartitionsList()::contains));
     return resolved.build();
   }
 
