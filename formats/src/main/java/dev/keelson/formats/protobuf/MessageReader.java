@@ -26,6 +26,7 @@ final class MessageReader {
   private static final int MAX_DENSE_FIELD_NUMBER = 1 << 10;
   private static final int MAX_GROUP_DEPTH = 100;
 
+  private final Descriptor type;
   private final FieldReader[] fields;
   private final @Nullable FieldReader[] fieldsByNumber;
   private final Map<Integer, FieldReader> fieldsByLargeNumber = new HashMap<>();
@@ -33,6 +34,8 @@ final class MessageReader {
   /** By the number of a member of a oneof, the other members that are read. */
   private final ListMultimap<Integer, FieldReader> clearedFieldsByNumber =
       ArrayListMultimap.create();
+
+  private boolean checksUnreadFields;
 
   /**
    * Throws {@code MALFORMED_INPUT} unless each of {@code columns} can hold the field with its name.
@@ -47,6 +50,7 @@ final class MessageReader {
       List<ValueSink> sinks,
       boolean usesDefaults,
       boolean nestedUsesDefaults) {
+    this.type = type;
     fields = new FieldReader[columns.size()];
     fieldsByNumber =
         new FieldReader
@@ -85,6 +89,11 @@ final class MessageReader {
     }
   }
 
+  /** Sets whether a declared field without a column must also have its wire type. */
+  void setChecksUnreadFields(boolean checksUnreadFields) {
+    this.checksUnreadFields = checksUnreadFields;
+  }
+
   void startMessage() {
     for (FieldReader field : fields) {
       field.clearValue();
@@ -104,8 +113,22 @@ final class MessageReader {
       if (field != null) {
         field.readOccurrence(input, WireFormat.getTagWireType(tag));
       } else {
+        if (checksUnreadFields
+            && type.findFieldByNumber(number) instanceof FieldDescriptor unread) {
+          checkWireType(unread, WireFormat.getTagWireType(tag));
+        }
         skipField(input, tag, 0);
       }
+    }
+  }
+
+  private static void checkWireType(FieldDescriptor field, int wireType) {
+    int expectedWireType = field.getLiteType().getWireType();
+    if (wireType != expectedWireType
+        && !(field.isPackable() && wireType == WireFormat.WIRETYPE_LENGTH_DELIMITED)) {
+      throw TextValues.createRecordError(
+          "field %s has the wire type %d; expected %d, so the record is of another message. If it is a version of the declared one, set the format's option 'url' to its schema registry"
+              .formatted(field.getFullName(), wireType, expectedWireType));
     }
   }
 

@@ -152,6 +152,7 @@ public final class ProtobufFormat implements RecordFormat {
     private final MessageReader reader;
     private final MessageIndexes messageIndexes;
     private final BinaryInput input = new BinaryInput();
+    private final boolean hasFormerValues = options.hasFormerValues();
 
     /** Each supplies a schema's top-level messages, or throws why its records are malformed. */
     private final @Nullable SchemaCache<Supplier<List<String>>> schemas =
@@ -184,11 +185,14 @@ public final class ProtobufFormat implements RecordFormat {
       input.setRecord(bytes, start, end);
       // No message starts with 0. Confluent's serializers write it before a schema id and a list of
       // indexes.
-      if (start < end && bytes[start] == 0) {
+      boolean hasHeader = start < end && bytes[start] == 0;
+      if (hasHeader) {
         input.skipBytes(SchemaCache.HEADER_BYTES);
         messageIndexes.verifyIndexes(
             input, schemas == null ? null : schemas.getValue(bytes, start).get());
       }
+      // Without a registry, only the fields can reveal a message of another file.
+      reader.setChecksUnreadFields(hasHeader && schemas == null && !hasFormerValues);
       reader.startMessage();
       reader.readFields(input);
       reader.finishMessage();

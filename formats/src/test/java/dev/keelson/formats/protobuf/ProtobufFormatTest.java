@@ -27,6 +27,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -141,6 +142,31 @@ message_type {
     assertThat(results.getFirst()).isEqualTo(List.of(5L));
     assertThat(results.subList(1, 4))
         .allSatisfy(error -> assertThat(error).asString().contains("another Protobuf message"));
+  }
+
+  /** Field 3 is a string, field 6 a repeated integer, field 2000 an integer; 11 is unknown. */
+  @ParameterizedTest
+  @CsvSource({
+    "1801, true",
+    "827d0141, true",
+    "3500000000, true",
+    "1a0141, false",
+    "3001, false",
+    "320101, false",
+    "5801, false"
+  })
+  void refusesRecordOfUnknownSchemaWhoseUnreadFieldHasAnotherWireType(
+      String fieldHex, boolean isRefused) {
+    List<Field> columns = COLUMNS.subList(0, 1);
+    byte[] message = HexFormat.of().parseHex("080a" + fieldHex);
+    List<byte[]> records =
+        List.of(message, Bytes.concat(new byte[] {0, 0, 0, 0, 7, 2, 2}, message));
+
+    List<Object> results =
+        TestRecords.decodeRecords(createFormat("freight.Scan", columns, false), columns, records);
+
+    assertThat(results.getFirst()).as("without a header").isEqualTo(List.of(5L));
+    assertThat(results.getLast()).asString().contains(isRefused ? "has the wire type" : "[5]");
   }
 
   /** The nested messages are a map entry, Charge and Refund. */
