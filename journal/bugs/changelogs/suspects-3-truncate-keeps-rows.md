@@ -7,6 +7,6 @@
 **Cause.** Debezium skips the operation unless `skipped.operations` is changed.
 
 **Fix.** None is possible in the reader: the topic is the same with and without the `TRUNCATE`. The manual now requires
-`skipped.operations=none`, with which the record is malformed.
+`skipped.operations=none`, with which the [job fails](truncates-1-dead-letter-keeps-rows.md).
 
 **Test.** `DebeziumFormatTest.rejectsAmbiguousOrInapplicableChange` covers the record.

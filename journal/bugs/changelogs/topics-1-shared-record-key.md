@@ -8,6 +8,6 @@
 
 **Fix.** Unless the record key is JSON with the primary key, an entry also has a hash of the primary key in `after` or `before`. The record key's hash still selects the records to parse.
 
-**What remains.** A dead letter without a readable primary key applies to all rows of its record key, until a change of any of them has the values. Keeping the entry longer would reject valid updates indefinitely.
+A dead letter without a readable primary key applies to all rows of its record key. A complete change exempts only its own row.
 
-**Test.** `KafkaFormatsTest.rejectsOmittedValueOnlyOfRejectedRowIfRecordKeyIsShared`.
+**Test.** `KafkaFormatsTest.rejectsOmittedValueOnlyOfRejectedRowIfRecordKeyIsShared` and `rejectsOmittedValuesOfRecordKeyIfRejectedChangeHasNoPrimaryKey`.

@@ -47,6 +47,7 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.header.internals.RecordHeader;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -386,9 +387,31 @@ class KafkaFormatsTest {
         .isEmpty();
   }
 
-  /** Beyond 256 keys, the oldest is forgotten, which is the known issue inputs-4. */
   @ParameterizedTest
-  @CsvSource({"new, 0, true", "__debezium_unavailable_value, 0, false", "new, 256, false"})
+  @ValueSource(strings = {"%s", "{\"schema\":{},\"payload\":%s}"})
+  void failsAtTruncateUnlessLostInputIsSkipped(String envelope) {
+    TableDefinition table = defineDebeziumTable();
+    sendRecord(null, envelope.formatted("{\"op\":\"m\",\"source\":{\"lsn\":1}}"));
+    sendUpdate(4, "4", "text");
+    Map<String, ByteString> positions = readRecords(table, getStartPositions(table), 2);
+    sendRecord(null, envelope.formatted("{\"op\":\"t\",\"source\":{\"lsn\":2}}"));
+
+    TestTables.assertFailure(
+        ErrorCode.MALFORMED_INPUT,
+        () -> readRecords(table, positions, 1),
+        "offset 2 of partition %s-0 is a TRUNCATE".formatted(topic));
+    var _ = readRecords(defineDebeziumTable("scan.on-data-loss", "skip"), positions, 1);
+    assertThat(errors).singleElement().asString().startsWith("2: ").contains("TRUNCATE");
+  }
+
+  /** A position lists 256 keys, and has a filter of the earlier ones. */
+  @ParameterizedTest
+  @CsvSource({
+    "new, 0, true",
+    "__debezium_unavailable_value, 0, false",
+    "new, 256, true",
+    "new, 2000, true"
+  })
   void rejectsOmittedValueThatRejectedChangeMayHaveSet(
       String rejectedText, int otherKeyCount, boolean isRejected) {
     TableDefinition table = defineDebeziumTable();
@@ -405,7 +428,9 @@ class KafkaFormatsTest {
 
     assertThat(errors)
         .hasSize(isRejected ? 1 : 0)
-        .allMatch(error -> error.startsWith("1: the change omits the unchanged values"));
+        .allMatch(
+            error ->
+                error.startsWith((1 + otherKeyCount) + ": the change omits the unchanged values"));
   }
 
   @ParameterizedTest
@@ -440,19 +465,71 @@ class KafkaFormatsTest {
     assertThat(errors).map(error -> error.split(":", 2)[0]).containsExactly("4", "7");
   }
 
-  /** A complete change of any row ends that, which is the known issue inputs-4. */
-  @Test
-  void rejectsOmittedValuesOfRecordKeyIfRejectedChangeHasNoPrimaryKey() {
-    String key = "{\"customer\":7}";
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          {"customer":7} | {
+                         | {
+          {"customer":7} | {"op":"u","source":{"lsn":1},"after":{"depot":"new"}}
+          """)
+  void rejectsOmittedValuesOfRecordKeyIfRejectedChangeHasNoPrimaryKey(
+      @Nullable String key, String rejectedEvent) {
     TableDefinition table = defineDebeziumTable("debezium-json.tombstones", "ignore");
-    sendRecord(key, "{");
+    sendRecord(key, rejectedEvent);
     sendRecord(key, formatUpdate("4", PLACEHOLDER));
     sendRecord(key, formatUpdate("5", "new"));
-    sendRecord(key, formatUpdate("4", PLACEHOLDER));
-
-    var _ = readRecords(table, getStartPositions(table), 4);
-
+    sendUpdate(6, "6", PLACEHOLDER);
+    Map<String, ByteString> positions = readRecords(table, getStartPositions(table), 4);
     assertThat(errors).map(error -> error.split(":", 2)[0]).containsExactly("0", "1");
+    sendRecord(key, formatUpdate("4", PLACEHOLDER));
+    sendRecord(key, formatUpdate("5", PLACEHOLDER));
+    sendRecord(key, rejectedEvent);
+    sendRecord(key, formatUpdate("5", PLACEHOLDER));
+
+    var _ = readRecords(table, positions, 4);
+
+    assertThat(errors).map(error -> error.split(":", 2)[0]).containsExactly("4", "6", "7");
+  }
+
+  @Test
+  void rejectsOmittedValueOfEvictedKeyAfterItsCompleteChangeIsEvicted() {
+    TableDefinition table = defineDebeziumTable();
+    IntStream.range(0, 600).forEach(key -> sendUpdate(key, "x", "new"));
+    IntStream.range(0, 257).forEach(key -> sendUpdate(key, Integer.toString(key), "newer"));
+    Map<String, ByteString> positions = readRecords(table, getStartPositions(table), 857);
+    sendUpdate(0, "0", PLACEHOLDER);
+    sendUpdate(1, "1", PLACEHOLDER);
+    sendUpdate(1, "x", "newest");
+    sendUpdate(1, "1", PLACEHOLDER);
+    IntStream.range(600, 900).forEach(key -> sendUpdate(key, Integer.toString(key), PLACEHOLDER));
+
+    assertThat(readRecords(table, positions, 304).values())
+        .allSatisfy(position -> assertThat(position.size()).isLessThan(16 << 10));
+    assertThat(errors).map(error -> error.split(":", 2)[0]).containsExactly("857", "859", "860");
+  }
+
+  /** The known issue inputs-4. */
+  @Test
+  void acceptsOmittedValueInAnotherPartitionThanRejectedChange() {
+    server.createTopic(topic + "-moved", 2);
+    TableDefinition table =
+        defineDebeziumTable().toBuilder().putOptions("topic", topic + "-moved").build();
+    List<String> events = List.of(formatUpdate("x", "new"), formatUpdate("4", PLACEHOLDER));
+    Map<String, ByteString> positions = getStartPositions(table);
+    for (int partition = 0; partition < events.size(); partition++) {
+      var _ =
+          producer.send(
+              new ProducerRecord<>(
+                  topic + "-moved",
+                  partition,
+                  "{\"id\":4}".getBytes(UTF_8),
+                  events.get(partition).getBytes(UTF_8)));
+      positions = readRecords(table, positions, 1);
+    }
+
+    assertThat(errors).isEmpty();
   }
 
   /** Returns the positions after {@code recordCount} records, and leaves only their errors. */
@@ -478,8 +555,9 @@ class KafkaFormatsTest {
         .formatted(id, COLUMNS.get(1).name(), text);
   }
 
-  private void sendRecord(String key, String value) {
-    var _ = producer.send(new ProducerRecord<>(topic, key.getBytes(UTF_8), value.getBytes(UTF_8)));
+  private void sendRecord(@Nullable String key, String value) {
+    byte[] keyBytes = key == null ? null : key.getBytes(UTF_8);
+    var _ = producer.send(new ProducerRecord<>(topic, keyBytes, value.getBytes(UTF_8)));
   }
 
   /** {@code key} is text, or hexadecimal digits after "0x". */

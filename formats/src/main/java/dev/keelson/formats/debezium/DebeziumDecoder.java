@@ -59,6 +59,7 @@ final class DebeziumDecoder extends SequentialDecoder {
   private final MemberLocator record = new MemberLocator(ENVELOPE_FIELDS);
   private final MemberLocator payload = new MemberLocator(ENVELOPE_FIELDS.subList(0, SCHEMA));
   private final MemberLocator keyEnvelope = new MemberLocator(ENVELOPE_FIELDS);
+  private final List<String> columnNames;
   private final MemberLocator before;
   private final MemberLocator after;
   private final List<String> sourceFields;
@@ -90,9 +91,9 @@ final class DebeziumDecoder extends SequentialDecoder {
   DebeziumDecoder(DebeziumFormat format, TableDefinition table, List<Field> columns) {
     super(columns);
     this.format = format;
-    List<String> names = columns.stream().map(Field::name).toList();
-    before = new MemberLocator(names);
-    after = new MemberLocator(names);
+    columnNames = columns.stream().map(Field::name).toList();
+    before = new MemberLocator(columnNames);
+    after = new MemberLocator(columnNames);
     sourceFields =
         Stream.concat(
                 Stream.of("ts_ms", "sequence", "txId", "db", "schema", "table"),
@@ -103,7 +104,7 @@ final class DebeziumDecoder extends SequentialDecoder {
     positionIndexes = format.getPositionFields().stream().mapToInt(sourceFields::indexOf).toArray();
     keyIndexes =
         table.getPrimaryKeyList().stream()
-            .mapToInt(names::indexOf)
+            .mapToInt(columnNames::indexOf)
             .filter(index -> index >= 0)
             .toArray();
     for (MemberLocator locator : List.of(record, payload)) {
@@ -321,6 +322,12 @@ final class DebeziumDecoder extends SequentialDecoder {
     if (!envelope.hasObject(bytes, rowField)) {
       throw TextValues.createRecordError(
           "the member '%s' is no object".formatted(ENVELOPE_FIELDS.get(rowField)));
+    }
+    for (int index : keyIndexes) {
+      if (!(kind == Changelog.DELETION ? before : after).hasValue(bytes, index)) {
+        throw TextValues.createRecordError(
+            "the PRIMARY KEY column %s is NULL or missing".formatted(columnNames.get(index)));
+      }
     }
     if (!envelope.hasObject(bytes, SOURCE)) {
       source.clearFields();

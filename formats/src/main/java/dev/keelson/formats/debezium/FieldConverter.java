@@ -43,6 +43,9 @@ final class FieldConverter {
    */
   private static final String PLACEHOLDER = "__debezium_unavailable_value";
 
+  /** The JSON text of each form of that placeholder. */
+  static final List<String> PLACEHOLDER_TEXTS = listPlaceholders(DataType.VARCHAR);
+
   private static final byte[] UNCHANGED_VALUE = Changelog.UNCHANGED_VALUE.toByteArray();
   private static final List<String> VARIABLE_SCALE_FIELDS = List.of("scale", "value");
 
@@ -157,7 +160,7 @@ final class FieldConverter {
 
   /** Returns whether {@code text} is one of the placeholders, in any form. */
   static boolean hasPlaceholder(String text) {
-    return listPlaceholders(DataType.VARCHAR).contains(text);
+    return PLACEHOLDER_TEXTS.contains(text);
   }
 
   private void convertUnquoted(byte[] bytes, int start, int end) {

@@ -12,6 +12,7 @@ import dev.keelson.connectors.kafka.metadata.BoundedScanOptions;
 import dev.keelson.connectors.kafka.metadata.KafkaTable;
 import dev.keelson.connectors.kafka.metadata.RecordLayout;
 import dev.keelson.connectors.kafka.metadata.StreamScanOptions;
+import dev.keelson.formats.debezium.Operations;
 import dev.keelson.protocol.connector.KafkaRange;
 import dev.keelson.spi.read.MalformedRecordHandler;
 import dev.keelson.spi.read.ReaderStatus;
@@ -77,12 +78,32 @@ public final class TopicReader implements AutoCloseable {
       MalformedRecordHandler handler,
       StreamScanOptions options) {
     this.table = table;
-    this.decoder = RowDecoder.createDecoder(table, layout, columns, handler);
+    this.decoder =
+        RowDecoder.createDecoder(
+            table,
+            layout,
+            columns,
+            layout.getMode() == RecordLayout.Mode.CHANGE_EVENTS
+                ? this::handleMalformedChange
+                : handler);
     this.handler = handler;
     this.options = options;
     this.tombstoneRetention =
         Suppliers.memoizeWithExpiration(table::readTombstoneRetention, Duration.ofMinutes(1));
     this.fetcher = new PartitionFetcher(table, options.discoveryInterval(), this::handleLoss);
+  }
+
+  /** As a mere dead letter, a TRUNCATE would leave all deleted rows in the result. */
+  private void handleMalformedChange(String partition, long offset, byte[] event, String reason) {
+    if (Operations.isTruncate(event)) {
+      options
+          .dataLossPolicy()
+          .checkCanSkip(
+              ErrorCode.MALFORMED_INPUT,
+              "%s: offset %d of partition %s is a TRUNCATE, which cannot be applied, so the results would keep the rows that it deletes. Start a new job on a new topic with a new snapshot"
+                  .formatted(table, offset, partition));
+    }
+    handler.handleRecord(partition, offset, event, reason);
   }
 
   private void handleLoss(PartitionCursor cursor, ErrorCode code, String reason) {
@@ -124,11 +145,7 @@ public final class TopicReader implements AutoCloseable {
     PartitionCursor cursor = new PartitionCursor(table.getTopic(), position);
     cursors.put(position.getPartition(), cursor);
     fetcher.addPartition(cursor);
-    decoder
-        .getRejectedChanges()
-        .ifPresent(
-            changes ->
-                changes.restoreChanges(position.getPartition(), position.getRejectedChangesList()));
+    decoder.getRejectedChanges().ifPresent(changes -> changes.restoreChanges(position));
     return cursor;
   }
 
@@ -136,8 +153,7 @@ public final class TopicReader implements AutoCloseable {
     KafkaRange position = cursor.getPosition();
     return decoder
         .getRejectedChanges()
-        .map(changes -> changes.listChanges(position.getPartition()))
-        .map(changes -> position.toBuilder().addAllRejectedChanges(changes).build())
+        .map(changes -> changes.addChanges(position))
         .orElse(position);
   }
 
