@@ -56,12 +56,14 @@ public final class PublishRequests {
   private static PublishRequest createOutcomeRequest(
       LeaderContext context, SinkOperation.OutcomeProbe probe) {
     if (lacksPublishedCommit(probe.job())) {
-      // The newer log's leader has deleted the write intents, so only the table has evidence.
+      // The newer log's leader has deleted the intents of its finished writes, so only the table
+      // has evidence of those.
       return createBuilder(context, probe.submission())
           .setOperation(PublishRequest.Operation.PROBE_OUTCOME)
           .setJobId(probe.jobId())
           .setOwnerId(probe.jobId())
           .setHasWriteIntents(false)
+          .setHasIntentsOfPendingWrites(!probe.submission().getLacksWriteIntents())
           .setMinMarkerTimeMillis(probe.job().getSubmitTimeMillis())
           .addWrites(
               SinkWrites.newBuilder()

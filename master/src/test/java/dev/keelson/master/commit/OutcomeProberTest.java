@@ -112,6 +112,20 @@ class OutcomeProberTest {
     assertThat(fixture.context.state().getJobs().findJobByLoadKey("key")).isPresent();
   }
 
+  @Test
+  void probeOfALostCommitReliesOnlyOnTheIntentsOfPendingWrites() {
+    submitLoadBeforeLogIsCopied();
+    fixture.failSteps(".* b", ErrorCode.SERVICE_UNAVAILABLE);
+    fixture.endJob("job", JobOutcome.CANCELLED);
+
+    PublishRequest request =
+        PublishRequests.createRequest(
+            fixture.context, new SinkOperation.OutcomeProbe(fixture.getJob("job"), 1));
+
+    assertThat(request.getHasWriteIntents()).isFalse();
+    assertThat(request.getHasIntentsOfPendingWrites()).isTrue();
+  }
+
   private void submitLoadBeforeLogIsCopied() {
     fixture.context.log().appendRecord(LogRecord.newBuilder().setProtocolVersion(7));
     fixture.submitJob("template", false, "a", "b");

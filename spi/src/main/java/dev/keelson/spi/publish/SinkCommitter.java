@@ -120,6 +120,14 @@ public interface SinkCommitter extends AutoCloseable {
   boolean probeCommit(SinkCommit commit);
 
   /**
+   * Like {@link #probeCommit}, if the caller knows that no write of {@code commit} can still
+   * arrive. A table that cannot be fenced, because it does not exist, then has a final result too.
+   */
+  default boolean probeCommitWithoutPendingWrite(SinkCommit commit) {
+    return probeCommit(commit);
+  }
+
+  /**
    * Deletes what the writers of an ended job staged, except what has been or is to be published.
    *
    * @param decidedWrites read from storage like {@link SinkCommit#pendingWrites}

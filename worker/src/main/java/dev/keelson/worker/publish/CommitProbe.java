@@ -6,6 +6,7 @@ import dev.keelson.protocol.control.PublishRequest;
 import dev.keelson.protocol.control.SinkWrites;
 import dev.keelson.protocol.control.WriteOutcome;
 import dev.keelson.spi.publish.SinkCommit;
+import dev.keelson.spi.publish.SinkCommitter;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -67,7 +68,10 @@ record CommitProbe(WriteFence fence, JobCommitters committers, RequestProgress p
     SinkCommit commit =
         new SinkCommit(
             request.getOwnerId(), writes.getSequenceNumber(), request.getIsStream(), List.of());
-    if (committers.getCommitter(request, writes.getSinkIndex()).probeCommit(commit)) {
+    SinkCommitter committer = committers.getCommitter(request, writes.getSinkIndex());
+    if (fence.mayHavePendingWrite(writes.getSinkIndex())
+        ? committer.probeCommit(commit)
+        : committer.probeCommitWithoutPendingWrite(commit)) {
       return WriteOutcome.WRITE_PUBLISHED;
     }
     if (System.currentTimeMillis() - request.getMinMarkerTimeMillis()

@@ -52,8 +52,16 @@ record WriteFence(ConnectorContext context, PublishRequest request, FencingToken
 
   /** Must follow {@link #fenceEarlierPublishers}. */
   boolean mayHaveSentWrite(int sinkIndex) {
-    return !request.getHasWriteIntents()
-        || context.objectStore().getMetadata(getIntentUri(sinkIndex)).isPresent();
+    return !request.getHasWriteIntents() || hasIntent(sinkIndex);
+  }
+
+  /** Returns whether a sent write may still arrive. Must follow {@link #fenceEarlierPublishers}. */
+  boolean mayHavePendingWrite(int sinkIndex) {
+    return !request.getHasIntentsOfPendingWrites() || hasIntent(sinkIndex);
+  }
+
+  private boolean hasIntent(int sinkIndex) {
+    return context.objectStore().getMetadata(getIntentUri(sinkIndex)).isPresent();
   }
 
   private void writeEmptyObject(String uri) {

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
+import dev.keelson.columnar.KeelsonException;
 import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.control.PublishRequest;
 import dev.keelson.protocol.control.WriteOutcome;
@@ -26,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Publishes one commit to three output directories, whose names are their sink indexes. */
 class PublisherTest {
@@ -139,6 +142,41 @@ class PublisherTest {
                 PublishRequest.newBuilder().setMinMarkerTimeMillis(commitTimeMillis),
                 PublishRequest.Operation.PROBE_OUTCOME))
         .containsEntry(0, expectedOutcome);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void missingDeltaTableLacksALostCommitUnlessAWriteIsPending(boolean hasIntent) {
+    PublishRequest.Builder request =
+        PublishRequest.newBuilder()
+            .setOperation(PublishRequest.Operation.PROBE_OUTCOME)
+            .setJobId("job")
+            .setOwnerId("job")
+            .setHasIntentsOfPendingWrites(true)
+            .setMinMarkerTimeMillis(System.currentTimeMillis());
+    request.addWritesBuilder().setSequenceNumber(1).setHasCommit(true);
+    request
+        .addSinksBuilder()
+        .getTableBuilder()
+        .addAllColumns(TypeCodec.encodeFields(List.of(new Field("id", DataType.BIGINT))))
+        .putAllOptions(Map.of("connector", "delta", "path", directory + "/0"));
+    WriteFence staleFence =
+        new WriteFence(createContext(), request.clone().setHasWriteIntents(true).build(), token);
+    if (hasIntent) {
+      staleFence.beginWrite(List.of(0));
+    }
+    replacePublisher();
+
+    try (Publisher publisher = new Publisher(createContext(), token)) {
+      publisher.executeRequest(request.build(), progress);
+    }
+
+    assertThat(progress.getResponse().getOutcomesMap())
+        .isEqualTo(hasIntent ? Map.of() : Map.of(0, WriteOutcome.WRITE_ABSENT));
+    assertThatThrownBy(() -> staleFence.beginWrite(List.of(0)))
+        .isInstanceOfSatisfying(
+            KeelsonException.class,
+            e -> assertThat(e.getErrorCode()).isEqualTo(ErrorCode.STALE_EPOCH));
   }
 
   private void losePublishedDirectory() {

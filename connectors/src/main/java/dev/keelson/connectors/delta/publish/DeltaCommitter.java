@@ -149,6 +149,11 @@ public final class DeltaCommitter implements SinkCommitter {
   }
 
   @Override
+  public boolean probeCommitWithoutPendingWrite(SinkCommit commit) {
+    return log.refreshSnapshot().exists() && probeCommit(commit);
+  }
+
+  @Override
   public List<String> deleteExpiredFiles(SinkCommit commit) {
     try (DeltaLog vacuumLog = target.openLog()) {
       List<String> warnings = new VacuumDeletion(target, vacuumLog).deleteFiles(commit);
