@@ -6,6 +6,8 @@
 
 **Cause.** Since the fix of inputs-1, `FileSelection` requires a file for each use of a view.
 
-**Fix.** A use that constants switch off needs no file. The branch for rejected partitions stays refused: it looks like a second day whose upload is missing, and taking the key then would lose that day silently.
+**Fix.** A use that constants switch off needs no file. Neither does one that can select only NULL partitions, if another use of the table has a file.
 
-**Test.** `FileLoadTest.runsKeyedLoadWhoseConstantColumnSwitchesOffAUseOfItsView`. The remainder: `system-tests/known-issues/files/keyed_load_refused_for_unused_branch.py`.
+**Open.** A branch that selects other values stays refused. `day < X` for late rows looks like a day whose upload is missing, and the `ELSE` of a `CASE` can be either. If a file for any use sufficed, old files in one branch would let the load take its key without the new day.
+
+**Test.** `FileLoadTest.runsKeyedLoadWhoseConstantColumnSwitchesOffAUseOfItsView` and `runsKeyedLoadWithoutAFileForItsBranchOfNullPartitions`. The remainder: `refusesKeyedLoadWithoutAFileForABranchThatNamesPartitions`.

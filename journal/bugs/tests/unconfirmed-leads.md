@@ -6,8 +6,6 @@
 | Masters | A new group of three did not become ready. | Once, without logs, on an overloaded machine. See also rollout-9. |
 | Helm | `workers.maxCount=0` after scaling fails with a conflict on `.spec.replicas`. The chart of e39a200f drops to one worker after the autoscaler was enabled. | Once each |
 | Debezium | A column that is added with a default is not in the required settings. | Reading |
-| Loads | A JSON file that is not UTF-8 becomes dead letters, and its load takes the key. | Once |
 | Materialized views | Of 16 views on one worker of 256m, 14 had not caught up 160 s after a kill. | Once; probably lag |
 | Stream jobs | If an aggregation's held changes cancel completely and an edit changes its input types, the restore may fail with `INCOMPATIBLE_STATE`. | Reading |
 | PostgreSQL | Renaming a column under a running job blocks a resume with the new name. | Once |
-| Loads | A keyed load takes its key early if its partition filter is above `row_number()`, as in inputs-1. | Once |

@@ -124,7 +124,9 @@ public final class FileTableSource implements TableSource.Bounded {
             new ConditionFilter(getColumns(), conditions),
             file -> {
               List<PartitionValue> values = file.getPartitionValuesList();
+              // An empty file may be an upload that has not yet sent its first byte.
               if (!hasMatch.get()
+                  && file.getLength() > 0
                   && fileFilter.test(
                       index -> PartitionPaths.findConstant(values, getColumns().get(index)))) {
                 hasMatch.set(true);

@@ -1,6 +1,5 @@
 package dev.keelson.formats.csv;
 
-import com.google.common.base.Utf8;
 import com.google.common.collect.Lists;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.ByteWriter;
@@ -15,7 +14,6 @@ import dev.keelson.formats.FileFormat;
 import dev.keelson.formats.FileRange;
 import dev.keelson.formats.FileRead;
 import dev.keelson.formats.FormatWriter;
-import dev.keelson.formats.MissingOptionException;
 import dev.keelson.formats.RangeFilter;
 import dev.keelson.formats.SchemaUnion;
 import dev.keelson.formats.io.ParallelRequests;
@@ -279,15 +277,7 @@ public final class CsvFormat implements FileFormat {
     try {
       parser.run();
     } catch (KeelsonException e) {
-      byte[] record = tokenizer.copyRecord();
-      boolean mayHaveOtherEncoding = !files.hasEncodingOption() && !Utf8.isWellFormed(record);
-      read.reportRecord(
-          tokenizer.getPosition(),
-          record,
-          mayHaveOtherEncoding && read.malformedRecordHandler().isPresent()
-              ? new MissingOptionException(
-                  "the text is not valid UTF-8; set 'encoding', such as 'windows-1252', or to 'UTF-8' if the record is malformed")
-              : e);
+      files.reportRecord(read, tokenizer.getPosition(), tokenizer.copyRecord(), e);
     }
     tokenizer.consumeRecord();
     return true;

@@ -150,12 +150,13 @@ public final class JsonLinesFormat implements FileFormat {
       EventDecoder lines =
           new EventDecoder(
               decoder,
-              read.malformedRecordHandler()
-                  .orElse(
-                      (_, position, _, reason) -> {
-                        throw files.addLocation(
-                            file, position, TextValues.createRecordError(reason));
-                      }));
+              (_, position, record, reason) -> {
+                try {
+                  files.reportRecord(read, position, record, TextValues.createRecordError(reason));
+                } catch (KeelsonException e) {
+                  throw files.addLocation(file, position, e);
+                }
+              });
       while (input.getPosition() < limit && bufferLine(file, input)) {
         decodeBufferedLines(input, limit, lines.startChunk(input.getBuffer(), file.uri(), output));
       }

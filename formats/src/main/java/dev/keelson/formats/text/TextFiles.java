@@ -2,11 +2,14 @@ package dev.keelson.formats.text;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Utf8;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.formats.FileRange;
+import dev.keelson.formats.FileRead;
 import dev.keelson.formats.FormatWriter;
+import dev.keelson.formats.MissingOptionException;
 import dev.keelson.formats.io.RangeInput;
 import dev.keelson.formats.io.ReadAheadInput;
 import dev.keelson.spi.TableOptions;
@@ -195,7 +198,17 @@ public final class TextFiles {
     return lineNumber;
   }
 
-  public boolean hasEncodingOption() {
-    return hasEncodingOption;
+  /**
+   * Passes a malformed record to the handler of {@code read}, or throws. Text that is not UTF-8 may
+   * show the encoding of the whole file, so it is no dead letter unless {@code encoding} is set.
+   */
+  public void reportRecord(FileRead read, long offset, byte[] record, KeelsonException failure) {
+    if (read.malformedRecordHandler().isPresent()
+        && !hasEncodingOption
+        && !Utf8.isWellFormed(record)) {
+      throw new MissingOptionException(
+          "the text is not valid UTF-8; set 'encoding', such as 'windows-1252', or to 'UTF-8' if the record is malformed");
+    }
+    read.reportRecord(offset, record, failure);
   }
 }

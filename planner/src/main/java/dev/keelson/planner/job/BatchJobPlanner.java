@@ -31,6 +31,7 @@ record BatchJobPlanner(ScriptAnalysis analysis, OptimizedPlan optimized) {
         .forEach(this::addScannedRowCount);
     job.addAllTableCopies(
         SplitListing.listTableCopies(optimized.splits().keySet(), analysis.getScans(), false));
+    DeliveryChecks.attachAssertions(plan, optimized.fileAssertions());
     Optimizer.closeRecursions(plan);
     RemainingPlan state =
         new RemainingPlan(

@@ -6,8 +6,10 @@ import dev.keelson.planner.analysis.ScriptAnalysis;
 import dev.keelson.planner.logical.CallVersions;
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.LogicalPlan;
+import dev.keelson.planner.logical.Nodes;
 import dev.keelson.planner.optimizer.Optimizer;
 import dev.keelson.planner.scan.FileSelection;
+import dev.keelson.planner.scan.RuntimeSelections;
 import dev.keelson.planner.scan.SplitListing;
 import dev.keelson.planner.scan.SplitStatistics;
 import dev.keelson.planner.scan.TableScans;
@@ -26,12 +28,14 @@ import java.util.Optional;
  * @param splits the splits of each scan of a bounded table
  * @param checkedScans by sink index, the scans whose partitions the commit of an overwrite checks
  * @param fileSelections the references to bounded tables, if the job has a load key
+ * @param fileAssertions roots outside {@code plan} that read its nodes; see {@link DeliveryChecks}
  */
 record OptimizedPlan(
     LogicalPlan plan,
     Map<LogicalNode, List<PinnedSplit>> splits,
     SetMultimap<Integer, ReadSet.Scan> checkedScans,
-    List<FileSelection> fileSelections) {
+    List<FileSelection> fileSelections,
+    List<LogicalNode> fileAssertions) {
   /** Optimizes {@code plan} in place, and lists its splits. */
   static OptimizedPlan optimizePlan(ScriptAnalysis analysis, LogicalPlan plan) {
     TableScans scans = analysis.getScans();
@@ -57,8 +61,15 @@ record OptimizedPlan(
     boolean isBounded =
         plan.listNodes().stream()
             .allMatch(node -> !node.getOperator().hasScan() || splits.containsKey(node));
+    List<LogicalNode> fileAssertions =
+        isBounded && !fileSelections.isEmpty()
+            ? RuntimeSelections.listRequirements(plan, scans).stream()
+                .map(DeliveryChecks::createAssertion)
+                .toList()
+            : List.of();
     Optimizer.finishPlan(
-        plan, isBounded ? Optional.of(new SplitStatistics(splits, scans)) : Optional.empty());
-    return new OptimizedPlan(plan, splits, checkedScans, fileSelections);
+        new LogicalPlan(Nodes.concatenate(plan.roots(), fileAssertions)),
+        isBounded ? Optional.of(new SplitStatistics(splits, scans)) : Optional.empty());
+    return new OptimizedPlan(plan, splits, checkedScans, fileSelections, fileAssertions);
   }
 }

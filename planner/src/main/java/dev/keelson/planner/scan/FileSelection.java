@@ -16,9 +16,12 @@ import dev.keelson.spi.Delivery;
 import dev.keelson.spi.TableSource;
 import dev.keelson.spi.function.BuiltInScalar;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 
 /**
  * The files that one reference to a table selects by their partition values and metadata columns.
@@ -31,6 +34,9 @@ public record FileSelection(
     ScanNode scan,
     List<Expression> conditions,
     List<ProjectNode> projects) {
+  /** The limit of a value over a scan, whose size each substitution can multiply. */
+  static final int MAX_VALUE_BYTES = 1 << 14;
+
   /**
    * Lists the references in {@code plan}, which must not yet have the rewrites that copy scans. A
    * scan of a shared view has one for each use of that view.
@@ -67,16 +73,108 @@ public record FileSelection(
 
   public Optional<Delivery> findDelivery() {
     // A use that constants switch off needs no file.
-    boolean isSwitchedOff = !maySelectFile(_ -> Optional.empty());
-    return source.findDelivery(conditions, constants -> isSwitchedOff || maySelectFile(constants));
+    boolean isSwitchedOff = !maySelectFile(createValues(_ -> Optional.empty()));
+    return searchFiles(values -> isSwitchedOff || maySelectFile(values));
+  }
+
+  public boolean hasFile() {
+    return searchFiles(this::maySelectFile).filter(Delivery::isMissingFiles).isEmpty();
+  }
+
+  /**
+   * Returns whether the conditions hold only for a file with a NULL partition value, as in a branch
+   * for rejected rows. They then name no upload.
+   */
+  public boolean selectsOnlyNullPartitions() {
+    BitSet partitionColumns =
+        new FileSelection(source, scan, List.of(), List.of()).findConstantColumns();
+    List<Expression> values = createValues(_ -> Optional.empty());
+    for (ProjectNode project : projects) {
+      List<Expression> inputs = values;
+      UnaryOperator<Expression> translator =
+          value ->
+              excludeNulls(Expressions.substituteColumns(value, inputs::get), partitionColumns);
+      if (!Nodes.listConjuncts(project).stream()
+          .filter(conjunct -> !conjunct.hasLiteral())
+          .map(translator)
+          .allMatch(FileSelection::mayBeTrueInSomeCase)) {
+        return true;
+      }
+      values = project.getProjectionsList().stream().map(translator).toList();
+      if (values.stream().anyMatch(value -> value.getSerializedSize() > MAX_VALUE_BYTES)) {
+        return false;
+      }
+    }
+    return false;
+  }
+
+  /** Returns the indexes of the scan's outputs that are constant in the first required file. */
+  BitSet findConstantColumns() {
+    BitSet columns = new BitSet();
+    var _ =
+        searchFiles(
+            values -> {
+              for (int index = 0; index < values.size(); index++) {
+                columns.set(index, values.get(index).hasLiteral());
+              }
+              return true;
+            });
+    return columns;
+  }
+
+  /**
+   * Passes the required files to {@code filter} until it accepts one. A file has a literal for each
+   * output of the scan that is constant in it.
+   */
+  Optional<Delivery> searchFiles(Predicate<List<Expression>> filter) {
+    return source.findDelivery(conditions, constants -> filter.test(createValues(constants)));
+  }
+
+  private List<Expression> createValues(IntFunction<Optional<Column>> constants) {
+    return scan.getColumnsList().stream().map(column -> createValue(column, constants)).toList();
+  }
+
+  /** Folds the null tests of the scan's {@code outputs} in {@code value}, as if none were NULL. */
+  private Expression excludeNulls(Expression value, BitSet outputs) {
+    boolean isNullTest = Expressions.isCall(value, BuiltInScalar.IS_NULL);
+    if (isNullTest || Expressions.isCall(value, BuiltInScalar.IS_NOT_NULL)) {
+      Expression operand = value.getCall().getArguments(0);
+      if (operand.hasColumnIndex()
+          && outputs.get(scan.getColumnsList().indexOf(operand.getColumnIndex()))) {
+        return isNullTest ? Expressions.FALSE : Expressions.TRUE;
+      }
+    }
+    return Expressions.mapArguments(value, argument -> excludeNulls(argument, outputs));
+  }
+
+  /** Like {@link #mayBeTrue}, and also compares each reachable result of a CASE on its own. */
+  private static boolean mayBeTrueInSomeCase(Expression condition) {
+    List<Expression> operands = Expressions.getArguments(condition);
+    if (!Expressions.isCall(condition, BuiltInScalar.EQUAL)
+        || !Expressions.isCall(operands.getFirst(), BuiltInScalar.CASE)) {
+      return mayBeTrue(condition);
+    }
+    // Pairs of a condition and its result precede the default result.
+    List<Expression> terms = Expressions.getArguments(operands.getFirst());
+    for (int index = 0; index < terms.size(); index += 2) {
+      Expression result = terms.get(Math.min(index + 1, terms.size() - 1));
+      if ((index == terms.size() - 1 || mayBeTrue(terms.get(index)))
+          && mayBeTrue(
+              condition.toBuilder()
+                  .setCall(condition.getCall().toBuilder().setArguments(0, result))
+                  .build())) {
+        return true;
+      }
+      if (terms.get(index).equals(Expressions.TRUE)) {
+        break;
+      }
+    }
+    return false;
   }
 
   /** Returns false only if no row with the constant values of a file passes the conditions. */
-  private boolean maySelectFile(IntFunction<Optional<Column>> constants) {
-    List<Expression> values = new ArrayList<>();
-    for (int column : scan.getColumnsList()) {
-      values.add(createValue(column, constants));
-    }
+  private boolean maySelectFile(List<Expression> scanValues) {
+    List<Expression> values = new ArrayList<>(scanValues);
     for (ProjectNode project : projects) {
       // A constant condition switches a query off whichever files exist.
       if (!Nodes.listConjuncts(project).stream()

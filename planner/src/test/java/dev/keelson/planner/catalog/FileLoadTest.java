@@ -275,16 +275,165 @@ class FileLoadTest {
     assertThat(readLoadedRows()).containsExactly("7");
   }
 
-  /** The expected failure of the known issue inputs-1. The load should be refused. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CASE WHEN day IS NULL THEN 'rejects' ELSE 'scans' END",
+        "CASE WHEN day IS NOT NULL THEN 'scans' ELSE 'rejects' END",
+        "CASE WHEN day IS NULL THEN 'rejects' WHEN day > DATE '2020-01-01' THEN 'scans' END"
+      })
+  void runsKeyedLoadWithoutAFileForItsBranchOfNullPartitions(String target) throws IOException {
+    String script =
+        declareKeyedLoad("DATE")
+            + declareTable("rejects (n INT)", "rejects", "'csv'")
+            + """
+            CREATE VIEW v AS SELECT n, %s AS target FROM t WHERE file_name = 'b.csv';
+            INSERT INTO o SELECT n FROM v WHERE target = 'scans';
+            INSERT INTO rejects SELECT n FROM v WHERE target = 'rejects'"""
+                .formatted(target);
+    writeFile("in/day=2027-01-03/a.csv", "6");
+
+    assertThatThrownBy(() -> runScript(script)).hasMessageContaining("no data file");
+    writeFile("in/day=2027-02-04/b.csv", "7");
+    runScript(script);
+    assertThat(readLoadedRows()).containsExactly("7");
+  }
+
+  /** A use that names values may be the one whose upload is missing. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "day > DATE '2027-01-03'",
+        "day > DATE '2027-01-03' OR day IS NULL",
+        "day > DATE '2027-01-03' AND n IS NULL",
+        "CASE WHEN day <= DATE '2027-01-03' THEN 'late' ELSE 'scans' END = 'scans'"
+      })
+  void refusesKeyedLoadWithoutAFileForABranchThatNamesPartitions(String condition)
+      throws IOException {
+    writeFile("in/day=2027-01-03/a.csv", "6");
+    String script =
+        declareKeyedLoad("DATE")
+            + declareTable("history (n INT)", "history", "'csv'")
+            + "CREATE VIEW v AS TABLE t; INSERT INTO history SELECT n FROM v;"
+            + "INSERT INTO o SELECT n FROM v WHERE "
+            + condition;
+
+    assertThatThrownBy(() -> runScript(script)).hasMessageContaining("no data file");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT n FROM t WHERE day = (SELECT day FROM control)",
+        "SELECT n FROM t WHERE day >= (SELECT MAX(day) FROM control)",
+        "SELECT n FROM t WHERE day > (SELECT MIN(day) FROM t)",
+        "SELECT n FROM t WHERE day IN (SELECT day FROM control)",
+        "SELECT n FROM t WHERE EXISTS (SELECT 1 FROM control c WHERE c.day = t.day)",
+        "SELECT n FROM t WHERE day = (SELECT MAX(day) FROM control WHERE id = 7) AND n > 0",
+        "SELECT n FROM t WHERE file_name LIKE (SELECT CAST(day AS VARCHAR) || '%' FROM control)",
+        "SELECT n FROM t WHERE file_name NOT IN (SELECT loaded FROM control)",
+        "SELECT n FROM t WHERE NOT EXISTS (SELECT 1 FROM control WHERE loaded = file_name)",
+        "SELECT n FROM t LEFT JOIN control ON loaded = file_name WHERE loaded IS NULL",
+        "SELECT n FROM t JOIN control USING (day)",
+        "SELECT n FROM control c JOIN t ON c.day = t.day AND n = id",
+        "SELECT n FROM control c JOIN t ON t.day BETWEEN c.day AND c.day + INTERVAL '1' DAY",
+        "SELECT n FROM control a, control b, t WHERE a.id = n AND b.day = t.day",
+        "SELECT n FROM t JOIN control USING (day) ORDER BY n",
+        "SELECT n FROM t JOIN control USING (day) ORDER BY n LIMIT 1",
+        "SELECT MAX(n) FROM t JOIN control USING (day)",
+        "SELECT n FROM (SELECT n, day, ROW_NUMBER() OVER (PARTITION BY n ORDER BY day DESC) AS r FROM t) WHERE r = 1 AND day = DATE '2027-02-04'",
+        "SELECT n FROM (SELECT day, MAX(n) AS n FROM t GROUP BY day) JOIN control USING (day)",
+        "WITH v AS (SELECT n FROM t JOIN control USING (day)) SELECT n FROM v WHERE n > 0 UNION ALL SELECT n FROM v WHERE n < 0"
+      })
+  void failsKeyedLoadUntilAFileSatisfiesAConditionAboveAnotherOperator(String query)
+      throws IOException {
+    writeFile("in/day=2027-01-03/2027-01-03.csv", "6");
+    String script = declareKeyedLoad("DATE") + declareControlTable() + "INSERT INTO o " + query;
+
+    assertThatThrownBy(() -> runScript(script)).hasMessageContaining("no data file");
+    assertThat(directory.resolve("out")).doesNotExist();
+    writeFile("in/day=2027-02-04/2027-02-04.csv", "7");
+    runScript(script);
+    assertThat(readLoadedRows()).containsExactly("7");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          SELECT n FROM t WHERE day < (SELECT day FROM control) AND n > 9 |
+          SELECT n FROM control c JOIN t ON c.day > t.day AND n > id |
+          SELECT n FROM t JOIN control ON n = id |
+          SELECT n FROM t WHERE day IN (SELECT day FROM control WHERE id > 9) |
+          SELECT n FROM t WHERE day = (SELECT MAX(day) FROM t WHERE n > 9) |
+          SELECT n FROM t WHERE (SELECT id FROM control) > 9 |
+          SELECT n FROM (SELECT n, day, RANK() OVER (ORDER BY n) AS r FROM t) WHERE r = 2 AND day = DATE '2027-01-03' |
+          SELECT n FROM t WHERE day = (SELECT MAX(day) FROM t) | 6
+          SELECT n FROM t WHERE day = (SELECT day FROM control) OR n = 6 | 6
+          SELECT n FROM t LEFT JOIN control USING (day) | 6
+          SELECT id FROM control LEFT JOIN t USING (day) | 7
+          SELECT id FROM control c WHERE NOT EXISTS (SELECT 1 FROM t WHERE t.day > c.day) | 7
+          SELECT COALESCE((SELECT MAX(n) FROM t WHERE t.day > c.day), id) FROM control c | 7
+          SELECT n FROM t WHERE NOT EXISTS (SELECT 1 FROM control c WHERE c.day <= t.day) | 6
+          SELECT n FROM t UNION ALL SELECT n FROM t JOIN control USING (day) | 6
+          SELECT n FROM t WHERE n > (SELECT COUNT(*) FROM t JOIN control USING (day)) | 6
+          SELECT n FROM t JOIN control ON CASE WHEN id = 0 THEN CAST(file_name AS INT) = 1 ELSE TRUE END | 6
+          """)
+  void runsKeyedLoadWhoseJoinMissesNoUpload(String query, @Nullable String expected)
+      throws IOException {
+    writeFile("in/day=2027-01-03/a.csv", "6");
+
+    runScript(declareKeyedLoad("DATE") + declareControlTable() + "INSERT INTO o " + query);
+
+    assertThat(String.join(" ", readLoadedRows())).isEqualTo(Strings.nullToEmpty(expected));
+  }
+
+  /** The expected failure of the known issue inputs-1. The load should fail. */
   @Test
-  void runsKeyedLoadBeforeUploadOfPartitionThatASubquerySelects() throws IOException {
-    writeFile("in/day=2027-01-03/a.csv", "7");
+  void runsKeyedLoadBeforeUploadOfPartitionThatTwoJoinsSelect() throws IOException {
+    writeFile("in/day=2027-01-03/a.csv", "6");
+    writeFile("calendar/a.csv", "2027-01-03,6\n2027-02-04,7");
 
     runScript(
         declareKeyedLoad("DATE")
-            + "INSERT INTO o SELECT n FROM t WHERE day > (SELECT MAX(day) FROM t)");
+            + declareControlTable()
+            + declareTable("calendar (day DATE, id INT)", "calendar", "'csv'")
+            + "INSERT INTO o SELECT n FROM t JOIN calendar USING (day) JOIN control USING (id)");
 
     assertThat(readLoadedRows()).isEmpty();
+  }
+
+  private String declareControlTable() throws IOException {
+    writeFile("control/a.csv", "2027-02-04,7,2027-01-03.csv");
+    return declareTable("control (day DATE, id INT, loaded VARCHAR)", "control", "'csv'");
+  }
+
+  @Test
+  void refusesKeyedLoadWhoseFilesAreAllEmpty() throws IOException {
+    writeFile("in/day=2027-01-03/a.csv", "6");
+    writeFile("in/day=2027-02-04/a.csv", "");
+    writeFile("in/day=2027-02-04/b.csv", "");
+    String script =
+        declareKeyedLoad("DATE") + "INSERT INTO o SELECT n FROM t WHERE day = DATE '2027-02-04'";
+
+    assertThatThrownBy(() -> runScript(script)).hasMessageContaining("only empty ones");
+    writeFile("in/day=2027-02-04/b.csv", "7");
+    runScript(script);
+    assertThat(readLoadedRows()).containsExactly("7");
+  }
+
+  @Test
+  void failsInsteadOfDeadLetteringJsonThatMayHaveAnotherEncoding() throws IOException {
+    Files.writeString(directory.resolve("in"), "{\"a\": \"Köln\"}", ISO_8859_1);
+    String script = DEAD_LETTERS + declareTable("t (a VARCHAR)", "in", "'json'%s") + "TABLE t";
+
+    assertThatThrownBy(() -> runScript(script.formatted(""))).hasMessageContaining("'encoding'");
+    assertThat(runScript(script.formatted(", 'encoding' = 'windows-1252'")))
+        .containsExactly("Köln");
+    assertThat(runScript(script.formatted(", 'encoding' = 'UTF-8'"))).isEmpty();
+    assertThat(readDeadLetters("source_table")).containsExactly("t");
   }
 
   @ParameterizedTest
