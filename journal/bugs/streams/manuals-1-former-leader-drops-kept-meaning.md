@@ -1,0 +1,11 @@
+# manuals-1: a former leader drops the function results that a job keeps
+
+**Found by** an independent model tester of the operator's tools.
+
+**Symptom.** A job had accepted `trino-word-boundaries`, and kept the former results because they compute its key. A master of e39a200f then led again, and the tasks restarted on an upgraded worker. The job kept running with the new results, so one key had two rows.
+
+**Cause.** Only `Submission.suppressed_change_ids` selects the former kernels, and the former leader ignores ids that it does not know. The stored plan has this release's number, so `DeploymentCheck.verifyDeployment` skips the worker's check.
+
+**Fix.** Open.
+
+**Test.** `system-tests/known-issues/upgrades/former_leader_drops_kept_meaning.py`.
