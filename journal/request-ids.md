@@ -19,7 +19,7 @@ Two histories committed a script twice or without its user's knowledge.
 | Objects only for jobs with sinks, behind a fixed Bloom filter | One write per such job; 1 MiB of state | Chosen |
 
 By calculation, the filter (2^23 bits, 5 hashes) sends under one new id in a million to the storage at 100,000 archived ids, 2% at a million and 40% at three million.
-A full filter costs a read per submission, and never a wrong answer. A cluster that runs many small writes will need a filter that grows.
+A full filter costs a read per submission, and never a wrong answer. [L33](bugs/masters/L33-request-archive-grows.md) lets the filter grow, and packs the objects.
 
 The ids of queries still expire, after 100,000. An exact set of arbitrary ids needs either memory that grows or a storage read per query, and a repeated query writes nothing.
 

@@ -76,6 +76,7 @@ public final class RequestArchive {
             LogRecord.newBuilder()
                 .setArchivedRequests(
                     ArchivedRequests.newBuilder()
+                        .setAllowsLaterFilter(allowsPacks)
                         .addAllRequestIds(
                             Lists.transform(requests, ExpiredRequest::getRequestId))));
   }

@@ -2,7 +2,6 @@ package dev.keelson.master.state;
 
 import com.google.common.base.Strings;
 import com.google.common.collect.EvictingQueue;
-import com.google.protobuf.ByteString;
 import dev.keelson.protocol.log.ExpiredRequest;
 import dev.keelson.protocol.log.JobRecord;
 import dev.keelson.protocol.log.LargePlanning;
@@ -35,7 +34,7 @@ public final class RequestStore implements StateComponent {
   private final LinkedHashMap<String, ExpiredRequest> expiredQueriesById = new LinkedHashMap<>();
   private final Map<String, ExpiredRequest> unarchivedRequestsById = new LinkedHashMap<>();
   private final Refusals refusals = new Refusals();
-  private RequestIdFilter archivedIds = new RequestIdFilter(ByteString.EMPTY);
+  private ArchivedIdFilter archivedIds = new ArchivedIdFilter(StateSnapshot.getDefaultInstance());
 
   /** Finds the id of a job that has left the history, unless the id is archived. */
   public synchronized Optional<ExpiredRequest> findExpiredRequest(String requestId) {
@@ -117,10 +116,8 @@ public final class RequestStore implements StateComponent {
       case LARGE_PLANNING -> largePlannings.add(record.getLargePlanning());
       case REFUSED_REQUEST_ID -> refusals.addRefusal(record.getRefusedRequestId());
       case ARCHIVED_REQUESTS -> {
-        for (String requestId : record.getArchivedRequests().getRequestIdsList()) {
-          archivedIds.addId(requestId);
-          unarchivedRequestsById.remove(requestId);
-        }
+        archivedIds.addIds(record.getArchivedRequests());
+        record.getArchivedRequests().getRequestIdsList().forEach(unarchivedRequestsById::remove);
       }
       default -> {}
     }
@@ -131,9 +128,9 @@ public final class RequestStore implements StateComponent {
     snapshot
         .addAllExpiredRequests(unarchivedRequestsById.values())
         .addAllExpiredRequests(expiredQueriesById.values())
-        .setArchivedRequestFilter(archivedIds.encodeBits())
         .setRefusals(refusals.createSnapshot())
         .addAllLargePlannings(largePlannings);
+    archivedIds.writeSnapshot(snapshot);
   }
 
   @Override
@@ -141,7 +138,7 @@ public final class RequestStore implements StateComponent {
     unarchivedRequestsById.clear();
     expiredQueriesById.clear();
     snapshot.getExpiredRequestsList().forEach(this::addExpiredRequest);
-    archivedIds = new RequestIdFilter(snapshot.getArchivedRequestFilter());
+    archivedIds = new ArchivedIdFilter(snapshot);
     refusals.restoreSnapshot(snapshot.getRefusals());
     largePlannings.clear();
     largePlannings.addAll(snapshot.getLargePlanningsList());

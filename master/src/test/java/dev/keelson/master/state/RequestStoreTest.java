@@ -9,7 +9,10 @@ import dev.keelson.protocol.log.JobRecord;
 import dev.keelson.protocol.log.LogRecord;
 import dev.keelson.protocol.log.StateSnapshot;
 import dev.keelson.protocol.log.Submission;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -71,16 +74,64 @@ class RequestStoreTest {
         .hasSizeLessThan(3);
   }
 
-  /** Known issue L33. */
   @Test
-  void filterMatchesFortyPercentOfNewIdsAfterThreeMillionArchivedOnes() {
-    RequestIdFilter filter = new RequestIdFilter(ByteString.EMPTY);
+  void filterMatchesFewNewIdsAfterThreeMillionArchivedOnes() {
+    for (int firstIndex = 0; firstIndex < 3_000_000; firstIndex += 50_000) {
+      archiveIds(firstIndex, 50_000, true);
+      restoreFromSnapshot();
+    }
 
-    IntStream.range(0, 3_000_000).forEach(index -> filter.addId("old-" + index));
+    assertThat(IntStream.range(0, 30_000).map(index -> 100 * index))
+        .allMatch(index -> requests.mayBeArchived("old-" + index));
+    assertThat(countFalsePositives()).isLessThan(50);
+  }
 
-    assertThat(
-            IntStream.range(0, 10_000).filter(index -> filter.mayContainId("new-" + index)).count())
-        .isBetween(3_800L, 4_200L);
+  @Test
+  void filterGrowsOnlyIfTheRecordAllowsIt() {
+    byte[] bits = new byte[1 << 20];
+    Arrays.fill(bits, 0, bits.length / 4, (byte) -1);
+    requests.restoreSnapshot(
+        StateSnapshot.newBuilder().setArchivedRequestFilter(ByteString.copyFrom(bits)).build());
+
+    archiveIds(0, 1, false);
+    assertThat(restoreFromSnapshot().getLaterArchivedRequestFiltersList()).isEmpty();
+    archiveIds(1, 1, true);
+
+    assertThat(restoreFromSnapshot().getLaterArchivedRequestFiltersList()).hasSize(1);
+    assertThat(List.of("old-0", "old-1")).allMatch(requests::mayBeArchived);
+  }
+
+  /** Known issue L33. The last filter has the bit density of 23 million ids. */
+  @Test
+  void filterStopsGrowingAtFifteenMebibytes() {
+    Random random = new Random(1);
+    BitSet bits = new BitSet();
+    IntStream.range(0, 1 << 26).filter(_ -> random.nextInt(100) < 82).forEach(bits::set);
+    requests.restoreSnapshot(
+        StateSnapshot.newBuilder()
+            .addAllLaterArchivedRequestFilters(
+                List.of(
+                    ByteString.EMPTY, ByteString.EMPTY, ByteString.copyFrom(bits.toByteArray())))
+            .build());
+
+    archiveIds(0, 1, true);
+
+    assertThat(restoreFromSnapshot().getLaterArchivedRequestFiltersList()).hasSize(3);
+    assertThat(countFalsePositives()).isBetween(3_500L, 4_000L);
+  }
+
+  private long countFalsePositives() {
+    return IntStream.range(0, 10_000)
+        .filter(index -> requests.mayBeArchived("new-" + index))
+        .count();
+  }
+
+  private void archiveIds(int firstIndex, int idCount, boolean allowsLaterFilter) {
+    ArchivedRequests.Builder archived =
+        ArchivedRequests.newBuilder().setAllowsLaterFilter(allowsLaterFilter);
+    IntStream.range(firstIndex, firstIndex + idCount)
+        .forEach(index -> archived.addRequestIds("old-" + index));
+    requests.applyRecord(LogRecord.newBuilder().setArchivedRequests(archived).build());
   }
 
   private void refuseRequest(String requestId) {
