@@ -2,7 +2,7 @@
 
 **Found by** an independent model tester of overload.
 
-**Symptom.** With 60 views on a worker of 700m, an insert of 300,000 rows caused dozens of `OutOfMemoryError`s.
+**Symptom.** With 60 views on a worker of 700m, an insert of 300,000 rows caused dozens of `OutOfMemoryError`s. On a worker of 256m, 16 views and 200,000 rows suffice, also with e39a200f; with 512m they caught up within 20 s.
 
 **Cause.** All views read the commit at once. Each filled the channels and the minimal buffers of its tasks, which no reservation covers.
 

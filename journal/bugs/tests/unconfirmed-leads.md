@@ -6,6 +6,4 @@
 | Masters | A new group of three did not become ready. | Once, without logs, on an overloaded machine. See also rollout-9. |
 | Helm | `workers.maxCount=0` after scaling fails with a conflict on `.spec.replicas`. The chart of e39a200f drops to one worker after the autoscaler was enabled. | Once each |
 | Debezium | A column that is added with a default is not in the required settings. | Reading |
-| Materialized views | Of 16 views on one worker of 256m, 14 had not caught up 160 s after a kill. | Once; probably lag |
-| Stream jobs | If an aggregation's held changes cancel completely and an edit changes its input types, the restore may fail with `INCOMPATIBLE_STATE`. | Reading |
-| PostgreSQL | Renaming a column under a running job blocks a resume with the new name. | Once |
+| Stream jobs | If an aggregation's held changes cancel completely and an edit changes its input types, the restore may fail with `INCOMPATIBLE_STATE`. | Reading. In one attempt, the edit was refused because the version was partly read. |
