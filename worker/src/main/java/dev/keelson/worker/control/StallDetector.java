@@ -76,7 +76,24 @@ public final class StallDetector implements AutoCloseable {
         cause = probe.stallCause;
       }
     }
+    boolean isNewStall = stallCause.isEmpty() && !cause.isEmpty();
     stallCause = cause;
+    if (isNewStall) {
+      startLogging(cause);
+    }
+  }
+
+  /** Uses another thread, because the log may be on the blocked disk. */
+  private static void startLogging(String cause) {
+    Thread.ofPlatform()
+        .name("worker-stall-log")
+        .daemon()
+        .start(
+            () -> {
+              // This line is written even if the dump needs a class whose loading is blocked.
+              logger.warn("This worker is stalled: {}", cause);
+              logger.warn("The threads of the stalled worker:\n{}", ThreadDump.formatThreads());
+            });
   }
 
   private static void touchDirectory(Path directory) {
