@@ -10,5 +10,6 @@
 The watermark may go with the last expiring operator. The `CREATE TABLE` of a sink may have other columns.
 
 The `DISTINCT` aggregate is still refused: it needs a conversion of each slice into the rows of its open windows.
+An attempt that stored final windows without slices was reverted. The edit was still refused, and the state grew with the windows per row, which `StreamPlanTest.stateOfFinalWindowsDoesNotGrowWithWindowsPerRow` forbids.
 
 **Test.** `EditChainTest.addsSinksThatEarlierEditHasRemoved`, `refusesHistoryForSinkThatIsAddedAgain`, `addsColumnToCatalogTableThatScriptCreates` and `StateEditTest.dropsWatermarkOnlyWithAllExpiringState`.
