@@ -6,6 +6,6 @@
 
 **Cause.** `StatementService` puts the token's issue time into the statement's ticket. The former leader keeps it as an unknown field, and logs the batch job's user with it and without roles. `UserStore` takes that as the user's latest token.
 
-**Fix.** Open. `UserStore` could ignore the submissions of batch jobs.
+**Fix.** `UserStore` takes a token only from the submission of a stream job, and a ticket has no issue time before protocol version 7 is active.
 
-**Test.** `system-tests/known-issues/upgrades/query_during_upgrade_removes_roles.py`.
+**Test.** `UserStoreTest.takesTokenFromSubmissionOfStreamJobOnly`.

@@ -3,6 +3,7 @@ package dev.keelson.master.access;
 import com.google.common.cache.CacheBuilder;
 import dev.keelson.master.commit.LeaderContext;
 import dev.keelson.master.state.JobRecords;
+import dev.keelson.master.state.ReplicatedState;
 import dev.keelson.planner.access.Users;
 import dev.keelson.protocol.client.UserIdentity;
 import dev.keelson.protocol.log.JobRecord;
@@ -35,18 +36,21 @@ public final class TokenRecorder {
     this.context = context;
   }
 
-  private static boolean isActive(LeaderContext context) {
-    return context.state().getCluster().getProtocolVersion() >= MIN_PROTOCOL_VERSION;
+  private static boolean isActive(ReplicatedState state) {
+    return state.getCluster().getProtocolVersion() >= MIN_PROTOCOL_VERSION;
   }
 
-  /** Returns {@code user} as a stream job's submission stores it, which also records the token. */
-  public static UserIdentity createStreamUser(LeaderContext context, UserIdentity user) {
-    return isActive(context) ? user : Users.removeIssueTime(user);
+  /**
+   * Returns {@code user} as a stream job's submission stores it, which also records the token. A
+   * follower passes no more than this to a leader, which may be of e39a200f.
+   */
+  public static UserIdentity createStreamUser(ReplicatedState state, UserIdentity user) {
+    return isActive(state) ? user : Users.removeIssueTime(user);
   }
 
   /** Does not block. If the record is lost, the next leader logs the token at its next use. */
   public void recordToken(UserIdentity token) {
-    if (!isActive(context)) {
+    if (!isActive(context.state())) {
       return;
     }
     boolean isStored = context.state().getUsers().findLatestToken(token.getName()).isPresent();

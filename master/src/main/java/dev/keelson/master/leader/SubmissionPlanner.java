@@ -201,7 +201,7 @@ final class SubmissionPlanner {
     if (!requester.user().equals(Users.UNNAMED)) {
       submission.setUser(
           plan.hasStream()
-              ? TokenRecorder.createStreamUser(context, requester.user())
+              ? TokenRecorder.createStreamUser(context.state(), requester.user())
               : requester.user().toBuilder().clearRoleNames().clearIssueTimeMillis().build());
     }
     if (plan.hasViewJob()) {

@@ -21,7 +21,9 @@ public final class UserStore implements StateComponent {
   public synchronized void applyRecord(LogRecord record) {
     if (record.hasLatestToken()) {
       applyToken(record.getLatestToken().getUser());
-    } else if (record.getSubmission().getUser().hasIssueTimeMillis()) {
+    } else if (record.getSubmission().getIsStream()
+        && record.getSubmission().getUser().hasIssueTimeMillis()) {
+      // The submission of a batch job has no roles.
       applyToken(record.getSubmission().getUser());
     }
   }

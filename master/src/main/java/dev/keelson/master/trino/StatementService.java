@@ -7,6 +7,7 @@ import com.google.common.base.Utf8;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.master.access.Caller;
+import dev.keelson.master.access.TokenRecorder;
 import dev.keelson.master.leader.Leader;
 import dev.keelson.master.raft.LeadershipLostException;
 import dev.keelson.master.request.RequestRefusedException;
@@ -105,7 +106,7 @@ public final class StatementService implements AutoCloseable {
               .ifPresent(token -> ticket.setCookie(StatementCookie.issueCookie(request, token)));
         }
         statements.describeStatement(statement, ticket);
-        ticket.getStatementBuilder().setUser(user);
+        ticket.getStatementBuilder().setUser(TokenRecorder.createStreamUser(state, user));
         response.setUnfinished("QUEUED", tickets.createPath(ticket.build()));
       }
     } catch (KeelsonException e) {

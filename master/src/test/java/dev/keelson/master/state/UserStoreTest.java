@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keelson.protocol.client.UserIdentity;
 import dev.keelson.protocol.log.LatestToken;
 import dev.keelson.protocol.log.LogRecord;
+import dev.keelson.protocol.log.Submission;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -39,6 +40,20 @@ class UserStoreTest {
     restored.restoreSnapshot(state.createSnapshot());
 
     assertThat(restored.getUsers().findLatestToken("ann")).contains(createToken(3000, "b", "c"));
+  }
+
+  /** A leader of e39a200f clears the roles of a batch job's user, but not the issue time. */
+  @Test
+  void takesTokenFromSubmissionOfStreamJobOnly() {
+    UserStore users = new UserStore();
+    Submission.Builder streamJob =
+        Submission.newBuilder().setIsStream(true).setUser(createToken(1000, "a"));
+    Submission.Builder batchJob = Submission.newBuilder().setUser(createToken(2000));
+
+    users.applyRecord(LogRecord.newBuilder().setSubmission(streamJob).build());
+    users.applyRecord(LogRecord.newBuilder().setSubmission(batchJob).build());
+
+    assertThat(users.findLatestToken("ann")).contains(createToken(1000, "a"));
   }
 
   @Test
