@@ -6,6 +6,6 @@
 
 **Cause.** Only `Submission.suppressed_change_ids` selects the former kernels, and the former leader ignores ids that it does not know. The stored plan has this release's number, so `DeploymentCheck.verifyDeployment` skips the worker's check.
 
-**Fix.** Open.
+**Fix.** Before protocol version 7, `MixedReleases.markStoredPlan` clears the release number of a plan that keeps the former results of one of this release's changes. An upgraded leader sets it again at the deployment. Under a former leader, the worker fails the job before it writes, and a resume under an upgraded leader continues it.
 
-**Test.** `system-tests/known-issues/upgrades/former_leader_drops_kept_meaning.py`.
+**Test.** `MeaningChangesTest.workerRefusesJobWhoseFormerResultsPreviousLeaderCannotSelect`.

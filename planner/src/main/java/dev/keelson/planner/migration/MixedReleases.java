@@ -75,14 +75,17 @@ public final class MixedReleases {
     if (changes.isEmpty()) {
       return plan;
     }
-    JobPlan markedPlan =
-        plan.toBuilder()
-            .setSettings(
-                plan.getSettings().toBuilder().addJarUris(DeploymentCheck.UPGRADE_MARKER_URI))
-            .build();
-    return changes.stream().map(MeaningChange::id).allMatch(suppressedIds::contains)
-        ? markedPlan
-        : ResumeMarker.addMarker(markedPlan);
+    List<String> changeIds = changes.stream().map(MeaningChange::id).toList();
+    JobPlan.Builder markedPlan = plan.toBuilder();
+    markedPlan.getSettingsBuilder().addJarUris(DeploymentCheck.UPGRADE_MARKER_URI);
+    if (changeIds.stream().anyMatch(suppressedIds::contains)) {
+      // Only a leader of this release selects the former kernels, and it sets the number again.
+      // Under a previous leader, DeploymentCheck fails the job.
+      markedPlan.getSettingsBuilder().clearReleaseNumber();
+    }
+    return suppressedIds.containsAll(changeIds)
+        ? markedPlan.build()
+        : ResumeMarker.addMarker(markedPlan.build());
   }
 
   /** Returns a plan to deploy, which runs on no worker that would give other results. */

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.keelson.columnar.ColumnValues;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.execution.migration.DeploymentCheck;
 import dev.keelson.planner.LocalJobRunner;
 import dev.keelson.planner.LocalStreamRunner;
 import dev.keelson.planner.ScriptRequest;
@@ -17,6 +18,7 @@ import dev.keelson.planner.logical.Expressions;
 import dev.keelson.planner.state.PlanRewriter;
 import dev.keelson.planner.state.StateDescriber;
 import dev.keelson.protocol.control.StreamCheckpoint;
+import dev.keelson.protocol.control.StreamDeployment;
 import dev.keelson.protocol.log.Submission;
 import dev.keelson.protocol.plan.JobPlan;
 import dev.keelson.protocol.plan.StreamPlan;
@@ -271,6 +273,26 @@ final class MeaningChangesTest {
     assertThat(MixedReleases.markStoredPlan(plan, List.of(), 7)).isEqualTo(plan);
     assertThat(MixedReleases.markStoredPlan(plan, List.of("trino-two-digit-years"), 6).getStream())
         .isEqualTo(plan.getStream());
+  }
+
+  /** That leader ignores the ids of suppressed changes, and deploys the stored plan unchanged. */
+  @Test
+  void workerRefusesJobWhoseFormerResultsPreviousLeaderCannotSelect() {
+    JobPlan plan = planTwoDigitYear();
+
+    assertThatThrownBy(() -> deployStoredPlan(plan, List.of("trino-two-digit-years")))
+        .hasMessageContaining("accept-changes=trino-two-digit-years");
+    assertThatNoException().isThrownBy(() -> deployStoredPlan(plan, List.of()));
+    assertThatNoException().isThrownBy(() -> deployStoredPlan(plan, List.of("round-ties")));
+  }
+
+  private static void deployStoredPlan(JobPlan plan, List<String> suppressedIds) {
+    JobPlan storedPlan = MixedReleases.markStoredPlan(plan, suppressedIds, 6);
+    DeploymentCheck.verifyDeployment(
+        StreamDeployment.newBuilder()
+            .setSettings(storedPlan.getSettings())
+            .setPlan(storedPlan.getStream())
+            .build());
   }
 
   private JobPlan planTwoDigitYear() {
