@@ -6,6 +6,6 @@
 
 **Cause.** `RecordLayout.describePositions` describes the key only of a table of upserts. `key.fields` fixes the order of another key's fields, but not their encodings.
 
-**Fix.** Open.
+**Fix.** It also describes the fields of `key.fields`, in that order, for each column that can be read from the key.
 
-**Test.** `system-tests/known-issues/streams/view_ignores_avro_key_nullability.py`.
+**Test.** `ViewMaintenanceTest.refusesRefreshAfterPrecedingKeyFieldChangesItsEncoding`.

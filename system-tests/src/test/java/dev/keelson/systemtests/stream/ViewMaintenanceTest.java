@@ -233,6 +233,29 @@ class ViewMaintenanceTest {
     }
   }
 
+  @Test
+  void refusesRefreshAfterPrecedingKeyFieldChangesItsEncoding() throws Exception {
+    try (KafkaServer kafka = KafkaServer.start();
+        KafkaProducer<String, String> producer = createProducer(kafka)) {
+      kafka.createTopic("scans", 1);
+      // The key is the Avro encoding of the integers 1, 2, 1 and 3.
+      producer.send(new ProducerRecord<>("scans", "\2\4\2\6", "{}")).get();
+      String format =
+          "'key.format' = 'avro', 'key.fields' = 'ROUTE; cents; lane', 'value.fields-include' = 'EXCEPT_KEY'";
+      declareTopic(kafka, "route INT NOT NULL, cents INT NOT NULL, lane INT, note INT", format);
+      runFill(ON_DEMAND_VIEW);
+      declareTopic(kafka, "note INT, lane INT, cents INT NOT NULL, route BIGINT NOT NULL", format);
+      runFill(REFRESH);
+      assertThat(readTotal()).isEqualTo("2");
+
+      declareTopic(kafka, "route INT, cents INT NOT NULL, lane INT NOT NULL, note INT", format);
+
+      assertThatThrownBy(() -> runFill(REFRESH)).hasMessageContaining("cannot be continued");
+      runFill(REFRESH + " FULL");
+      assertThat(readTotal()).isEqualTo("1");
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"", "value."})
   void continuesWithDebeziumOptionsThatErrorsAdvise(String prefix) throws Exception {

@@ -45,6 +45,8 @@ public final class RecordLayout {
   private static final String KEY_FIELDS = "key.fields";
   private static final String KEY_PREFIX = "key.fields-prefix";
   private static final String INCLUDED_FIELDS = "value.fields-include";
+  private static final String EXCEPT_KEY = "EXCEPT_KEY";
+  private static final Splitter KEY_FIELD_SPLITTER = Splitter.on(';').trimResults();
 
   /** What a record means. */
   public enum Mode {
@@ -104,8 +106,8 @@ public final class RecordLayout {
         options
             .getChoice(
                 INCLUDED_FIELDS,
-                hasKeyFormat ? new String[] {"ALL", "EXCEPT_KEY"} : new String[] {"ALL"})
-            .equals("EXCEPT_KEY");
+                hasKeyFormat ? new String[] {"ALL", EXCEPT_KEY} : new String[] {"ALL"})
+            .equals(EXCEPT_KEY);
     keyPrefix = excludesKey ? options.findString(KEY_PREFIX).orElse("") : "";
     if (!keyColumns.stream().allMatch(column -> column.name().startsWith(keyPrefix))) {
       throw options.createValueError(KEY_PREFIX, "a prefix of the name of each key column");
@@ -161,26 +163,38 @@ public final class RecordLayout {
 
   /**
    * Returns the positions of {@code columnName} in the Avro key and value whose schemas are derived
-   * from the declaration, without validating the options. The option {@code key.fields} orders the
-   * key of any table other than one of upserts.
+   * from the declaration, without validating the options.
    */
   public static String describePositions(TableDefinition table, String columnName) {
-    List<String> keyNames = table.getPrimaryKeyList();
     List<String> valueNames =
         table.getColumnsList().stream()
             .map(FieldDescriptor::getName)
             .filter(name -> !table.containsMetadataKeys(name))
             .toList();
+    List<String> keyNames =
+        isPositional(table, KEY_FORMAT) ? listKeyNames(table, valueNames) : List.of();
     boolean hasKeyPosition =
-        getMode(table) == Mode.UPSERTS
-            && isPositional(table, KEY_FORMAT)
-            && keyNames.contains(columnName);
+        keyNames.contains(columnName)
+            && (table.getOptionsOrDefault(INCLUDED_FIELDS, "").equals(EXCEPT_KEY)
+                || (getMode(table) != Mode.ROWS && table.getPrimaryKeyList().contains(columnName)));
     boolean hasValuePosition =
         isPositional(table, getValueFormatKey(table))
             && valueNames.contains(columnName)
             && Changelog.COLUMNS.stream().noneMatch(column -> column.name().equals(columnName));
     return (hasKeyPosition ? "key " + describePrefix(table, keyNames, columnName) : "")
         + (hasValuePosition ? "value " + describePrefix(table, valueNames, columnName) : "");
+  }
+
+  /** Returns those of {@code storedNames} that a record's key has, in its order. */
+  private static List<String> listKeyNames(TableDefinition table, List<String> storedNames) {
+    return getMode(table) == Mode.UPSERTS
+        ? table.getPrimaryKeyList()
+        : KEY_FIELD_SPLITTER
+            .splitToStream(table.getOptionsOrDefault(KEY_FIELDS, ""))
+            .flatMapToInt(name -> TableColumns.findName(storedNames, name).stream())
+            .distinct()
+            .mapToObj(storedNames::get)
+            .toList();
   }
 
   /** A field's position depends on the encodings of all fields up to it, also of unread ones. */
@@ -250,7 +264,7 @@ public final class RecordLayout {
     List<String> names =
         mode == Mode.UPSERTS
             ? table.getPrimaryKeyList()
-            : Splitter.on(';').trimResults().splitToList(options.getString(KEY_FIELDS));
+            : KEY_FIELD_SPLITTER.splitToList(options.getString(KEY_FIELDS));
     List<String> storedNames = Lists.transform(storedColumns, Field::name);
     return names.stream()
         .map(
