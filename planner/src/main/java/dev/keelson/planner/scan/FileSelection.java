@@ -27,13 +27,13 @@ import java.util.function.UnaryOperator;
  * The files that one reference to a table selects by their partition values and metadata columns.
  *
  * @param conditions those with which the splits of {@code scan} are listed
- * @param projects the operators between {@code scan} and its next consumer of another kind
+ * @param steps the operators of one path above {@code scan}
  */
 public record FileSelection(
     TableSource.Bounded source,
     ScanNode scan,
     List<Expression> conditions,
-    List<ProjectNode> projects) {
+    List<ScanPaths.Step> steps) {
   /** The limit of a value over a scan, whose size each substitution can multiply. */
   static final int MAX_VALUE_BYTES = 1 << 14;
 
@@ -42,33 +42,22 @@ public record FileSelection(
    * scan of a shared view has one for each use of that view.
    */
   public static List<FileSelection> listSelections(LogicalPlan plan, TableScans scans) {
+    List<LogicalNode> nodes = plan.listNodes();
     LogicalPlan.Consumers consumers = plan.findConsumers();
     List<FileSelection> selections = new ArrayList<>();
-    for (LogicalNode node : plan.listNodes()) {
+    for (LogicalNode node : nodes) {
       if (scans.getSource(node) instanceof TableSource.Bounded source) {
         List<Expression> conditions = SplitListing.listConditions(node, consumers);
-        for (List<ProjectNode> projects : listProjectChains(node, consumers)) {
-          selections.add(
-              new FileSelection(source, node.getOperator().getScan(), conditions, projects));
+        ScanNode scan = node.getOperator().getScan();
+        BitSet fileColumns =
+            new FileSelection(source, scan, conditions, List.of()).findConstantColumns();
+        for (List<ScanPaths.Step> steps :
+            ScanPaths.listPaths(node, fileColumns, nodes, consumers)) {
+          selections.add(new FileSelection(source, scan, conditions, steps));
         }
       }
     }
     return selections;
-  }
-
-  private static List<List<ProjectNode>> listProjectChains(
-      LogicalNode node, LogicalPlan.Consumers consumers) {
-    List<List<ProjectNode>> chains = new ArrayList<>();
-    for (LogicalPlan.Edge edge : consumers.getEdges(node)) {
-      if (!edge.consumer().getOperator().hasProject()) {
-        chains.add(List.of());
-        continue;
-      }
-      List<ProjectNode> first = List.of(edge.consumer().getOperator().getProject());
-      listProjectChains(edge.consumer(), consumers)
-          .forEach(rest -> chains.add(Nodes.concatenate(first, rest)));
-    }
-    return chains.stream().distinct().toList();
   }
 
   public Optional<Delivery> findDelivery() {
@@ -89,8 +78,11 @@ public record FileSelection(
     BitSet partitionColumns =
         new FileSelection(source, scan, List.of(), List.of()).findConstantColumns();
     List<Expression> values = createValues(_ -> Optional.empty());
-    for (ProjectNode project : projects) {
-      List<Expression> inputs = values;
+    int unknownIndex = scan.getTable().getColumnsCount();
+    for (ScanPaths.Step step : steps) {
+      ProjectNode project = step.project();
+      List<Expression> inputs = step.appendUnknownValues(values, unknownIndex);
+      unknownIndex += step.unknownTypes().size();
       UnaryOperator<Expression> translator =
           value ->
               excludeNulls(Expressions.substituteColumns(value, inputs::get), partitionColumns);
@@ -140,6 +132,7 @@ public record FileSelection(
     if (isNullTest || Expressions.isCall(value, BuiltInScalar.IS_NOT_NULL)) {
       Expression operand = value.getCall().getArguments(0);
       if (operand.hasColumnIndex()
+          && scan.getColumnsList().contains(operand.getColumnIndex())
           && outputs.get(scan.getColumnsList().indexOf(operand.getColumnIndex()))) {
         return isNullTest ? Expressions.FALSE : Expressions.TRUE;
       }
@@ -174,8 +167,10 @@ public record FileSelection(
 
   /** Returns false only if no row with the constant values of a file passes the conditions. */
   private boolean maySelectFile(List<Expression> scanValues) {
-    List<Expression> values = new ArrayList<>(scanValues);
-    for (ProjectNode project : projects) {
+    List<Expression> previousOutputs = scanValues;
+    for (ScanPaths.Step step : steps) {
+      ProjectNode project = step.project();
+      List<Expression> values = step.appendUnknownValues(previousOutputs, previousOutputs.size());
       // A constant condition switches a query off whichever files exist.
       if (!Nodes.listConjuncts(project).stream()
           .allMatch(
@@ -191,8 +186,7 @@ public record FileSelection(
         outputs.add(
             value.hasLiteral() ? value : Expressions.createColumn(outputs.size(), value.getType()));
       }
-      values.clear();
-      values.addAll(outputs);
+      previousOutputs = outputs;
     }
     return true;
   }

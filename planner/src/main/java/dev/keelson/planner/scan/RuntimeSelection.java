@@ -66,14 +66,10 @@ record RuntimeSelection(
     return switch (node.getKind()) {
       case PROJECT -> applyProject(node.getOperator().getProject());
       case JOIN -> applyJoin(node, inputIndex);
-      case UNION, SORT, WINDOW, TOP_RANK ->
-          mapColumns(node.getInput(0).getColumnCount(), column -> column);
-      case UNNEST -> mapColumns(node.getInput(0).getColumnCount() - 1, column -> column);
-      case AGGREGATE -> {
-        List<Integer> keys = node.getOperator().getAggregate().getKeyColumnsList();
-        yield mapColumns(keys.size(), keys::get);
+      default -> {
+        List<Integer> columns = ScanPaths.listPassedColumns(node);
+        yield mapColumns(columns.size(), columns::get);
       }
-      default -> removeValues();
     };
   }
 

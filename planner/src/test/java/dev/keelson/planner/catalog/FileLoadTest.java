@@ -390,6 +390,131 @@ class FileLoadTest {
     assertThat(String.join(" ", readLoadedRows())).isEqualTo(Strings.nullToEmpty(expected));
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT n, day FROM t UNION ALL SELECT n, day FROM west WHERE n < 0",
+        "SELECT n, day FROM west UNION SELECT n, day FROM t",
+        "SELECT n, day FROM t EXCEPT SELECT -n, day FROM west",
+        "SELECT DISTINCT n, day FROM t",
+        "SELECT day, MAX(n) AS n FROM t GROUP BY day",
+        "SELECT n, t.day FROM control JOIN t ON n <= id",
+        "SELECT n, t.day FROM t LEFT JOIN control ON n = id",
+        "SELECT t.n, west.day FROM west JOIN t ON west.day = t.day",
+        "SELECT n, day FROM t WHERE n IN (SELECT n FROM west)",
+        "SELECT MAX(n) OVER (PARTITION BY day) AS n, day FROM t",
+        "SELECT * FROM (SELECT n, day, ROW_NUMBER() OVER (PARTITION BY n ORDER BY day DESC) AS r FROM t) WHERE r = 1",
+        "SELECT x AS n, day FROM t CROSS JOIN UNNEST(ARRAY[n]) AS u (x)",
+        "SELECT n, day FROM t ORDER BY n LIMIT 9",
+        "SELECT DISTINCT n, t.day FROM (SELECT n, day FROM west UNION ALL SELECT n, day FROM t) t JOIN control ON n <= id"
+      })
+  void refusesKeyedLoadUntilEachUseOfAViewWithAnotherOperatorHasAFile(String view)
+      throws IOException {
+    String script = declareTwoUses(view, "day = DATE '2027-01-03'", "day = DATE '2027-02-04'");
+
+    assertThatThrownBy(() -> runScript(script)).hasMessageContaining("no data file");
+    writeFile("in/day=2027-02-04/a.csv", "7");
+    runScript(script);
+    assertThat(readLoadedRows()).containsExactly("7");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          SELECT DISTINCT n, day FROM t | day IS NULL |
+          SELECT DISTINCT n, day FROM t | day IS NOT NULL AND n > 9 |
+          SELECT DISTINCT n, day FROM t | day > DATE '2027-01-03' OR n = 6 | 6
+          SELECT DISTINCT n, day, 'a' AS mode FROM t | mode = 'b' AND day > DATE '2027-01-03' |
+          SELECT day, MAX(n) AS n FROM t GROUP BY day | n IS NULL AND day IS NOT NULL |
+          SELECT day, MAX(n) AS n FROM t GROUP BY ROLLUP (day) | day IS NULL | 6
+          SELECT n, MAX(day) AS day FROM t GROUP BY n | day > DATE '2027-01-03' |
+          SELECT n, day, 't' AS origin FROM t UNION ALL SELECT n, day, 'west' FROM west | origin = 'west' AND day > DATE '2027-01-03' | 7
+          SELECT west.n, west.day FROM west LEFT JOIN t ON west.day = t.day | day > DATE '2027-01-03' | 7
+          SELECT west.n, t.day FROM west LEFT JOIN t ON west.day = t.day | day IS NULL | 7
+          SELECT west.n, west.day FROM west JOIN t ON west.day >= t.day | day > DATE '2027-01-03' | 7
+          SELECT n, day FROM west EXCEPT SELECT n, day FROM t | day > DATE '2027-01-03' | 7
+          SELECT DISTINCT n, day FROM t | NOT EXISTS (SELECT MAX(id) FROM control WHERE id > v.n AND v.day > DATE '2027-01-03' HAVING COUNT(*) > 0) | 6
+          """)
+  void runsKeyedLoadWhoseUseOfAViewMissesNoUpload(
+      String view, String condition, @Nullable String expected) throws IOException {
+    runScript(declareTwoUses(view, "TRUE", condition));
+
+    assertThat(String.join(" ", readLoadedRows())).isEqualTo(Strings.nullToEmpty(expected));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT n FROM today EXCEPT SELECT n FROM yesterday",
+        "SELECT a.n FROM today a JOIN yesterday b ON a.n > b.n",
+        "SELECT n FROM yesterday FULL JOIN today USING (n) WHERE n > 6",
+        "SELECT n FROM control LEFT JOIN today ON n = id UNION ALL SELECT n FROM yesterday WHERE n < 0"
+      })
+  void refusesKeyedLoadUntilEachUseOfAViewInOneQueryHasAFile(String query) throws IOException {
+    writeFile("in/day=2027-01-03/a.csv", "6");
+    String script =
+        declareKeyedLoad("DATE")
+            + declareControlTable()
+            + """
+            CREATE VIEW v AS SELECT DISTINCT n, day FROM t;
+            CREATE VIEW yesterday AS SELECT n FROM v WHERE day = DATE '2027-01-03';
+            CREATE VIEW today AS SELECT n FROM v WHERE day = DATE '2027-02-04';
+            INSERT INTO o
+            """
+            + query;
+
+    assertThatThrownBy(() -> runScript(script)).hasMessageContaining("no data file");
+    writeFile("in/day=2027-02-04/a.csv", "7");
+    runScript(script);
+    assertThat(readLoadedRows()).containsExactly("7");
+  }
+
+  /** The planner gives each of these statements several consumers of the view. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT n FROM v WHERE (SELECT COUNT(*) FROM control WHERE id > v.n AND %s) = 0",
+        "SELECT n FROM v WHERE NOT EXISTS (SELECT 1 FROM control WHERE id > v.n AND %s)",
+        "SELECT n FROM v WHERE n NOT IN (SELECT id FROM control WHERE %s)",
+        "SELECT CASE WHEN %s THEN (SELECT MAX(id) FROM control WHERE id > v.n) ELSE n END FROM v",
+        "SELECT CASE WHEN %s THEN (SELECT id / 2 FROM control WHERE id = v.n) ELSE n END FROM v",
+        "SELECT n FROM v LEFT JOIN LATERAL (SELECT id FROM control WHERE id > v.n AND %s ORDER BY id LIMIT 1) ON TRUE",
+        "SELECT n FROM v LEFT JOIN control ON %s",
+        "SELECT n FROM v FULL JOIN control ON n = id AND %s WHERE id IS NULL",
+        "SELECT MAX(n) + COUNT(DISTINCT n) FILTER (WHERE %s) - 1 + COUNT(DISTINCT day) FROM v"
+      })
+  void runsKeyedLoadWhoseConditionOnAViewRemovesNoRow(String query) throws IOException {
+    writeFile("in/day=2027-01-03/a.csv", "6");
+
+    runScript(
+        declareKeyedLoad("DATE")
+            + declareControlTable()
+            + "CREATE VIEW v AS SELECT DISTINCT n, day FROM t; INSERT INTO o "
+            + query.formatted("v.day > DATE '2027-01-03'"));
+
+    assertThat(readLoadedRows()).containsExactly("6");
+  }
+
+  /** Table west has two days, and t only the first. */
+  private String declareTwoUses(String view, String firstCondition, String secondCondition)
+      throws IOException {
+    writeFile("in/day=2027-01-03/a.csv", "6");
+    writeFile("west/day=2027-01-03/a.csv", "6");
+    writeFile("west/day=2027-02-04/a.csv", "7");
+    return declareKeyedLoad("DATE")
+        + declareControlTable()
+        + declareTable("west (n INT, day DATE) PARTITIONED BY (day)", "west", "'csv'")
+        + declareTable("history (n INT)", "history", "'csv'")
+        + """
+        CREATE VIEW v AS %s;
+        INSERT INTO history SELECT n FROM v WHERE %s;
+        INSERT INTO o SELECT n FROM v WHERE %s"""
+            .formatted(view, firstCondition, secondCondition);
+  }
+
   /** The expected failure of the known issue inputs-1. The load should fail. */
   @Test
   void runsKeyedLoadBeforeUploadOfPartitionThatTwoJoinsSelect() throws IOException {
