@@ -6,6 +6,7 @@
 
 **Cause.** The start moves only past records that the copy has already read. If the log start passes a scan's position, `PartitionFetcher` fails with an error code that `InputPinner` does not retry.
 
-**Fix.** Open.
+**Fix.** `TopicCopier` reports that failure as `INPUT_CHANGED` if the log start has passed only movable starts, so the leader plans the job again, up to ten times.
+Skipping the deleted offsets within the scan would save the repeated copy, but the checks for expired tombstones and omitted keys cover only records that the copy has read.
 
-**Test.** `system-tests/known-issues/kafka/retention_refuses_read_from_earliest_offset.py`.
+**Test.** `KafkaBatchReadTest.copyIsRepeatedIfRetentionDeletesUnreadRecordsAfterMovableStart`.

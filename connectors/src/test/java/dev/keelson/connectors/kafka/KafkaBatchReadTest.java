@@ -466,7 +466,7 @@ class KafkaBatchReadTest extends KafkaFaultFixture {
     sendRecord("b", "{}");
     configureTopic(Map.of("cleanup.policy", "compact,delete", "min.compaction.lag.ms", "0"));
     replaceRecord("b", 2);
-    FutureTask<Boolean> deletion = new FutureTask<>(this::deleteFirstRecord);
+    FutureTask<Boolean> deletion = new FutureTask<>(() -> deleteRecordsBefore(1));
 
     assertThat(readWithChangeDuringCopy(deletion))
         .extracting(List::getFirst)
@@ -501,6 +501,44 @@ class KafkaBatchReadTest extends KafkaFaultFixture {
 
     assertThatThrownBy(() -> readWithDeletionAfterCopy(getGroupStartOptions(), TablePins.NONE, "c"))
         .hasMessageContaining("the record at offset 0 of partition 0 has been removed");
+  }
+
+  /** After {@code INPUT_CHANGED}, the leader plans the job again. */
+  @ParameterizedTest
+  @CsvSource({
+    "earliest-offset, INPUT_CHANGED",
+    "timestamp, INPUT_CHANGED",
+    "specific-offsets, OFFSET_OUT_OF_RANGE"
+  })
+  void copyIsRepeatedIfRetentionDeletesUnreadRecordsAfterMovableStart(
+      String startupMode, ErrorCode expectedCode) throws Exception {
+    sendRecordAndPadding();
+    configureTopic(Map.of("cleanup.policy", "compact,delete"));
+    TableDefinition table =
+        declareBounded()
+            .putAllOptions(
+                switch (startupMode) {
+                  case "timestamp" -> TIMESTAMP_START_OPTIONS;
+                  case "specific-offsets" ->
+                      Map.of(
+                          "scan.startup.specific-offsets",
+                          "partition:0,offset:0;partition:1,offset:0");
+                  default -> Map.of();
+                })
+            .putOptions("scan.startup.mode", startupMode)
+            .build();
+    sendRecord("b", "{\"id\":2}");
+    FutureTask<Boolean> deletion = new FutureTask<>(() -> deleteRecordsBefore(13));
+
+    TestTables.assertFailure(
+        expectedCode,
+        () -> readWithChangeDuringCopy(deletion, table, TablePins.NONE),
+        "to 12 were deleted");
+    if (expectedCode == ErrorCode.INPUT_CHANGED) {
+      assertThat(readWithChangeDuringCopy(deletion, table, TablePins.NONE))
+          .extracting(List::getFirst)
+          .containsExactly(2L);
+    }
   }
 
   private Map<String, String> getGroupStartOptions() {
@@ -552,16 +590,16 @@ class KafkaBatchReadTest extends KafkaFaultFixture {
         new FutureTask<>(
             () -> {
               sendRecord(laterKey, "{\"id\":3}");
-              return deleteFirstRecord();
+              return deleteRecordsBefore(1);
             });
     List<List<Object>> rows = readWithChangeDuringCopy(deletion, table, pins);
     assertThat(deletion.get()).isTrue();
     return rows;
   }
 
-  private boolean deleteFirstRecord() throws Exception {
+  private boolean deleteRecordsBefore(long offset) throws Exception {
     TopicPartition partition = new TopicPartition(topic, 0);
-    admin.deleteRecords(Map.of(partition, RecordsToDelete.beforeOffset(1))).all().get();
+    admin.deleteRecords(Map.of(partition, RecordsToDelete.beforeOffset(offset))).all().get();
     return true;
   }
 

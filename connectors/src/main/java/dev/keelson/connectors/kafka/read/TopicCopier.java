@@ -69,6 +69,53 @@ public final class TopicCopier implements TableCopier {
 
   @Override
   public void openSnapshot() {
+    runCopyStep(this::beginCopy);
+  }
+
+  @Override
+  public void copyRows(MemoryReservation memory) {
+    runCopyStep(() -> finishCopy(memory));
+  }
+
+  /** If retention passes a scan, a new plan starts after the deleted records. */
+  private void runCopyStep(Runnable step) {
+    try {
+      step.run();
+    } catch (KeelsonException e) {
+      if (e.getErrorCode() != ErrorCode.OFFSET_OUT_OF_RANGE || !hasOnlyMovableDeletedStarts()) {
+        throw e;
+      }
+      throw new KeelsonException(
+          ErrorCode.INPUT_CHANGED,
+          e.getMessage() + ". Raise the topic's retention.ms and retention.bytes",
+          e);
+    }
+  }
+
+  /** Returns whether retention has passed a start offset, and each such start is movable. */
+  private boolean hasOnlyMovableDeletedStarts() {
+    Map<Integer, Long> currentOffsets = readEarliestOffsets();
+    boolean hasDeletedStart = false;
+    for (KafkaCopy.View view : plan.getViewsList()) {
+      for (KafkaRange range :
+          RecordScanner.listRanges(
+              plan.getTopicId(), view.getStartOffsetsMap(), view.getEndOffsetsMap())) {
+        if (range.getStartOffset() < currentOffsets.getOrDefault(range.getPartition(), 0L)) {
+          if (!view.getMovableStartPartitionsList().contains(range.getPartition())) {
+            return false;
+          }
+          hasDeletedStart = true;
+        }
+      }
+    }
+    return hasDeletedStart;
+  }
+
+  private Map<Integer, Long> readEarliestOffsets() {
+    return OffsetSelector.indexOffsets(OffsetSelector.selectEarliest().resolveOffsets(table));
+  }
+
+  private void beginCopy() {
     stopwatch.start();
     for (KafkaCopy.View view : plan.getViewsList()) {
       view.getEndOffsetsMap()
@@ -90,8 +137,7 @@ public final class TopicCopier implements TableCopier {
     }
   }
 
-  @Override
-  public void copyRows(MemoryReservation memory) {
+  private void finishCopy(MemoryReservation memory) {
     memory.resize(BUFFER_BYTES);
     finishScan();
     if (!lastGapEnds.isEmpty() && hasRemovedRecords()) {
@@ -276,9 +322,7 @@ public final class TopicCopier implements TableCopier {
   }
 
   private void scanRemainingRecords(Map<Integer, Long> scanEndOffsets, RecordConsumer output) {
-    Map<Integer, Long> currentOffsets =
-        OffsetSelector.indexOffsets(OffsetSelector.selectEarliest().resolveOffsets(table));
-    earliestOffsets.putAll(Maps.filterKeys(currentOffsets, scanEndOffsets::containsKey));
+    earliestOffsets.putAll(Maps.filterKeys(readEarliestOffsets(), scanEndOffsets::containsKey));
     scanRecords(startOffsets, scanEndOffsets, output);
   }
 
