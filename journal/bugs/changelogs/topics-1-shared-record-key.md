@@ -6,7 +6,7 @@
 
 **Cause.** `RejectedChanges` identifies a row by the hash of its record key, not by its primary key.
 
-**Fix.** Unless the record key is JSON with the primary key, an entry also has a hash of the primary key in `after` or `before`. The record key's hash still selects the records to parse.
+**Fix.** Unless the record key is JSON with the primary key, an entry also has a hash of the primary key in `after` or `before`. Since [throttles-3](throttles-3-changed-record-key.md), that hash alone identifies the row.
 
 A dead letter without a readable primary key applies to all rows of its record key. A complete change exempts only its own row.
 

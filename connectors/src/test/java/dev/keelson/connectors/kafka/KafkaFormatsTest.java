@@ -510,6 +510,51 @@ class KafkaFormatsTest {
     assertThat(errors).map(error -> error.split(":", 2)[0]).containsExactly("857", "859", "860");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          {"customer":7} | {"customer":8}       | 0
+          {"customer":7} | {"customer":8}       | 256
+          {"customer":7} | {"id":"4"}           | 0
+          {"id":"4"}     | {"payload":{"id":"4"}} | 256
+          {"id":"4"}     |                      | 0
+          """)
+  void rejectsOmittedValueOfRejectedRowUnderAnotherRecordKey(
+      String firstKey, @Nullable String secondKey, int otherKeyCount) {
+    TableDefinition table = defineDebeziumTable("debezium-json.tombstones", "ignore");
+    String rejectedEvent = formatUpdate("4", "new").replace("\"lsn\":1", "\"lsn\":null");
+    sendRecord(firstKey, rejectedEvent);
+    IntStream.range(0, otherKeyCount).forEach(index -> sendUpdate(1000 + index, "x", ""));
+    Map<String, ByteString> positions =
+        readRecords(table, getStartPositions(table), 1 + otherKeyCount);
+    sendRecord(secondKey, formatUpdate("4", PLACEHOLDER));
+    sendRecord("{\"customer\":7}", formatUpdate("5", PLACEHOLDER));
+    sendRecord("{\"customer\":9}", formatUpdate("4", "newer"));
+    sendRecord("{\"customer\":9}", formatUpdate("4", PLACEHOLDER));
+    sendRecord(firstKey, rejectedEvent);
+    sendRecord("{\"customer\":9}", formatUpdate("4", PLACEHOLDER));
+
+    var _ = readRecords(table, positions, 6);
+
+    assertThat(errors)
+        .map(error -> Integer.parseInt(error.split(":", 2)[0]) - otherKeyCount)
+        .containsExactly(1, 5, 6);
+  }
+
+  /** The known issue inputs-4. */
+  @Test
+  void acceptsOmittedValueUnderAnotherRecordKeyIfRejectedChangeHasNoPrimaryKey() {
+    TableDefinition table = defineDebeziumTable("debezium-json.tombstones", "ignore");
+    sendRecord("{\"customer\":7}", "{");
+    sendRecord("{\"customer\":8}", formatUpdate("4", PLACEHOLDER));
+
+    var _ = readRecords(table, getStartPositions(table), 2);
+
+    assertThat(errors).singleElement().asString().startsWith("0: ");
+  }
+
   /** The known issue inputs-4. */
   @Test
   void acceptsOmittedValueInAnotherPartitionThanRejectedChange() {

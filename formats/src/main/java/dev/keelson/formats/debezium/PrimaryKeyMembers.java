@@ -13,9 +13,9 @@ import java.util.StringJoiner;
 public final class PrimaryKeyMembers {
   private PrimaryKeyMembers() {}
 
-  /** Returns whether {@code recordKey} is a JSON object with all of {@code columnNames}. */
-  public static boolean hasValues(byte[] recordKey, List<String> columnNames) {
-    return joinValues(Payloads.parsePayload(recordKey), columnNames).isPresent();
+  /** Returns the JSON values of {@code columnNames} in {@code recordKey}, if it has all of them. */
+  public static Optional<String> findKeyValues(byte[] recordKey, List<String> columnNames) {
+    return joinValues(Payloads.parsePayload(recordKey), columnNames);
   }
 
   /** Returns the JSON values of {@code columnNames} in the changed row, if it has all of them. */

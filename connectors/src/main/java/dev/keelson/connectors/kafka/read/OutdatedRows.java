@@ -2,8 +2,6 @@ package dev.keelson.connectors.kafka.read;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
 import com.google.common.hash.BloomFilter;
 import com.google.common.hash.Funnels;
@@ -33,12 +31,13 @@ final class OutdatedRows {
   private static final double FILTER_FALSE_POSITIVE_RATE = 0.02;
 
   /**
-   * Rows can share a record key, as with Debezium's {@code message.key.columns}. An empty {@code
-   * primaryKeyHash} stands for all rows of the record key.
+   * Rows can share a record key and change it, as with Debezium's {@code message.key.columns}. An
+   * empty {@code primaryKeyHash} stands for all rows of the record key. If the record key contains
+   * the primary key, {@code keyHash} is the hash of the latter.
    */
   record RowKey(long keyHash, OptionalLong primaryKeyHash) {
-    RowKey getRecordKey() {
-      return new RowKey(keyHash, OptionalLong.empty());
+    long getRowHash() {
+      return primaryKeyHash.orElse(keyHash);
     }
 
     static RowKey decodeKey(KafkaRejectedChange change) {
@@ -56,18 +55,15 @@ final class OutdatedRows {
     }
   }
 
-  /** By key, oldest first: the columns that all rejected changes have left unchanged. */
-  private final SequencedMap<RowKey, Set<String>> unchangedColumns = new LinkedHashMap<>();
+  /** By row hash, oldest first: the columns that all rejected changes have left unchanged. */
+  private final SequencedMap<Long, Set<String>> unchangedColumns = new LinkedHashMap<>();
 
-  /** The record keys in {@link #unchangedColumns}. */
-  private final Multiset<Long> keyHashes = HashMultiset.create();
-
-  /** The record keys that were evicted from {@link #unchangedColumns}. Null before the first. */
+  /** The row hashes that were evicted from {@link #unchangedColumns}. Null before the first. */
   private @Nullable BloomFilter<Long> evictedKeyHashes;
 
   /**
-   * Rows that are up to date, although {@link #evictedKeyHashes} or an entry for all rows has their
-   * record key. The least recently changed is first.
+   * Rows that are up to date, although {@link #evictedKeyHashes} or an entry for all rows of their
+   * record key matches them. The least recently changed is first.
    */
   private final SequencedSet<RowKey> completeRows = new LinkedHashSet<>();
 
@@ -88,7 +84,8 @@ final class OutdatedRows {
 
   void writeRows(KafkaRange.Builder position) {
     unchangedColumns.forEach(
-        (key, names) -> position.addRejectedChanges(key.encodeKey().addAllUnchangedColumns(names)));
+        (hash, names) ->
+            position.addRejectedChangesBuilder().setKeyHash(hash).addAllUnchangedColumns(names));
     completeRows.forEach(key -> position.addCompleteRows(key.encodeKey()));
     if (evictedKeyHashes != null) {
       ByteString.Output output = ByteString.newOutput();
@@ -105,13 +102,17 @@ final class OutdatedRows {
     return unchangedColumns.isEmpty() && evictedKeyHashes == null;
   }
 
-  /** Returns false if no row of the record key is outdated. */
-  boolean mayHaveRecordKey(long keyHash) {
-    return keyHashes.contains(keyHash) || mayHaveEvictedKey(keyHash);
+  /** Returns false if no rejected change applies to the row. */
+  boolean mayHaveRow(RowKey key) {
+    return unchangedColumns.containsKey(key.getRowHash())
+        || unchangedColumns.containsKey(key.keyHash())
+        || mayHaveEvictedKey(key);
   }
 
-  private boolean mayHaveEvictedKey(long keyHash) {
-    return evictedKeyHashes != null && evictedKeyHashes.mightContain(keyHash);
+  private boolean mayHaveEvictedKey(RowKey key) {
+    return evictedKeyHashes != null
+        && (evictedKeyHashes.mightContain(key.getRowHash())
+            || evictedKeyHashes.mightContain(key.keyHash()));
   }
 
   /** Returns those of {@code columnNames} that a rejected change of the row may have set. */
@@ -119,50 +120,46 @@ final class OutdatedRows {
     if (completeRows.contains(key)) {
       return Set.of();
     }
-    if (mayHaveEvictedKey(key.keyHash())) {
+    if (mayHaveEvictedKey(key)) {
       return columnNames;
     }
     return Sets.difference(
         columnNames,
         Sets.intersection(
-            unchangedColumns.getOrDefault(key, columnNames),
-            unchangedColumns.getOrDefault(key.getRecordKey(), columnNames)));
+            unchangedColumns.getOrDefault(key.getRowHash(), columnNames),
+            unchangedColumns.getOrDefault(key.keyHash(), columnNames)));
   }
 
   void addRejection(RowKey key, Set<String> unchanged) {
-    completeRows.removeIf(row -> row.keyHash() == key.keyHash() && mayBeSameRow(row, key));
-    if (!unchangedColumns.containsKey(key)) {
-      keyHashes.add(key.keyHash());
-    }
+    completeRows.removeIf(row -> mayBeSameRow(row, key));
     unchangedColumns.merge(
-        key, unchanged, (earlier, later) -> new TreeSet<>(Sets.intersection(earlier, later)));
+        key.getRowHash(),
+        unchanged,
+        (earlier, later) -> new TreeSet<>(Sets.intersection(earlier, later)));
     if (unchangedColumns.size() > MAX_KEY_COUNT) {
       evictOldestKey();
     }
   }
 
   private static boolean mayBeSameRow(RowKey first, RowKey second) {
-    return first.primaryKeyHash().isEmpty()
-        || second.primaryKeyHash().isEmpty()
-        || first.equals(second);
+    return first.getRowHash() == second.getRowHash()
+        || first.getRowHash() == second.keyHash()
+        || first.keyHash() == second.getRowHash();
   }
 
   private void evictOldestKey() {
-    long keyHash = requireNonNull(unchangedColumns.pollFirstEntry()).getKey().keyHash();
-    keyHashes.remove(keyHash);
+    long rowHash = requireNonNull(unchangedColumns.pollFirstEntry()).getKey();
     if (evictedKeyHashes == null) {
       evictedKeyHashes =
           BloomFilter.create(Funnels.longFunnel(), FILTER_KEY_COUNT, FILTER_FALSE_POSITIVE_RATE);
     }
-    evictedKeyHashes.put(keyHash);
+    evictedKeyHashes.put(rowHash);
   }
 
   /** Records a change that has a value for each outdated column of its row, or deletes the row. */
   void addCompleteChange(RowKey key) {
-    if (unchangedColumns.remove(key) != null) {
-      keyHashes.remove(key.keyHash());
-    }
-    if (mayHaveEvictedKey(key.keyHash()) || unchangedColumns.containsKey(key.getRecordKey())) {
+    unchangedColumns.remove(key.getRowHash());
+    if (mayHaveRow(key)) {
       completeRows.addLast(key);
       if (completeRows.size() > MAX_KEY_COUNT) {
         completeRows.removeFirst();

@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 
@@ -39,10 +40,13 @@ final class RejectedChanges {
   /** Returns why a valid change must be rejected too, or else records that it replaces the row. */
   Optional<String> checkChange(RawRecord record) {
     OutdatedRows rows = getRows(record.partition);
-    if (rows.isEmpty() || !rows.mayHaveRecordKey(hashKey(record))) {
+    if (rows.isEmpty()) {
       return Optional.empty();
     }
     RowKey rowKey = parseRowKey(record);
+    if (!rows.mayHaveRow(rowKey)) {
+      return Optional.empty();
+    }
     Set<String> outdatedColumns = rows.listOutdatedColumns(rowKey, listOmittedColumns(record));
     if (outdatedColumns.isEmpty()) {
       rows.addCompleteChange(rowKey);
@@ -70,15 +74,21 @@ final class RejectedChanges {
   }
 
   private RowKey parseRowKey(RawRecord record) {
-    Optional<String> primaryKey =
-        PrimaryKeyMembers.hasValues(record.copyKey().toByteArray(), primaryKeyNames)
-            ? Optional.empty()
-            : PrimaryKeyMembers.findValues(record.copyValue(), primaryKeyNames);
-    return new RowKey(
-        hashKey(record),
-        primaryKey.stream()
-            .mapToLong(values -> Hashing.murmur3_128().hashString(values, UTF_8).asLong())
-            .findFirst());
+    OptionalLong hash =
+        hashPrimaryKey(
+            PrimaryKeyMembers.findKeyValues(record.copyKey().toByteArray(), primaryKeyNames));
+    return hash.isPresent()
+        ? new RowKey(hash.getAsLong(), OptionalLong.empty())
+        : new RowKey(
+            hashKey(record),
+            hashPrimaryKey(PrimaryKeyMembers.findValues(record.copyValue(), primaryKeyNames)));
+  }
+
+  /** The seed differs from that of {@link #hashKey}, because a record key can be the same text. */
+  private static OptionalLong hashPrimaryKey(Optional<String> values) {
+    return values.stream()
+        .mapToLong(text -> Hashing.murmur3_128(1).hashString(text, UTF_8).asLong())
+        .findFirst();
   }
 
   private Set<String> listOmittedColumns(RawRecord record) {
