@@ -7,26 +7,34 @@ import dev.keelson.master.stream.resume.Predecessor;
 import dev.keelson.master.stream.resume.ResumeTestSupport;
 import dev.keelson.master.stream.resume.ResumedStream;
 import dev.keelson.master.stream.resume.StatefulOperator;
+import dev.keelson.planner.logical.Expressions;
 import dev.keelson.planner.logical.PlanningRules;
 import dev.keelson.planner.migration.MeaningChanges;
 import dev.keelson.planner.migration.StoredJob;
+import dev.keelson.planner.state.PlanRewriter;
 import dev.keelson.protocol.control.OperatorSnapshot;
 import dev.keelson.protocol.control.StreamCheckpoint;
 import dev.keelson.protocol.log.JobRecord;
 import dev.keelson.protocol.log.Submission;
 import dev.keelson.protocol.plan.AggregateCall;
+import dev.keelson.protocol.plan.Call;
+import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.Fragment;
 import dev.keelson.protocol.plan.JobPlan;
 import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.plan.StreamPlan;
+import dev.keelson.spi.function.BuiltInScalar;
 import dev.keelson.spi.function.Release;
 import dev.keelson.spi.function.SqlVersions;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -37,6 +45,9 @@ final class PlannedResumeTest extends ResumeTestSupport {
   private static final String ROUNDED = "CAST(ROUND(x, 0) AS BIGINT)";
   private static final String LATEST_EVENTS =
       "(SELECT * FROM events QUALIFY ROW_NUMBER() OVER (PARTITION BY id ORDER BY t DESC) = 1)";
+
+  private static final String TRINO_TABLES = "SET 'sql.dialect' = 'trino';" + TABLES;
+  private static final String PARSED_YEAR = "year(parse_datetime(kind, 'yy'))";
 
   private record Successor(ResumedStream stream, Submission submission) {}
 
@@ -101,6 +112,102 @@ final class PlannedResumeTest extends ResumeTestSupport {
 
     assertThat(deployJob(stopJob(edited, true)).toString()).contains("round_v0");
     assertThat(edited.stream().warnings()).singleElement().asString().contains("round-ties");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT %s, 2 * COUNT(*) FROM events GROUP BY 1",
+        "SELECT try(%s), 2 * COUNT(*) FROM events GROUP BY 1",
+        "SELECT %s, 2 * MAX(try(%1$s)) FROM events GROUP BY 1",
+        "SELECT k, 2 * MAX(%s) FROM events GROUP BY k",
+        "SELECT k, 2 * n FROM (SELECT k, MAX(kind) kind, COUNT(*) n FROM events GROUP BY k) WHERE %s > n"
+      })
+  void editKeepsCenturyOnWhichStateDepends(String query) throws Exception {
+    String script = TRINO_TABLES + query.formatted(PARSED_YEAR);
+    for (List<Expression> firstYear :
+        List.of(
+            List.<Expression>of(), List.of(Expressions.createLiteral(1889, Expressions.BIGINT)))) {
+      Predecessor job = storeJobWithFirstYear(script, firstYear);
+
+      Successor edited = resumeJob(script.replace("2 *", "3 *"), job, "");
+      Successor editedAgain = resumeJob(script.replace("2 *", "4 *"), stopJob(edited, false), "");
+
+      assertThat(collectFirstYears(deployJob(stopJob(editedAgain, true)).getStream()))
+          .containsExactly(firstYear);
+      assertThat(editedAgain.stream().checkpoint().getOperatorsList())
+          .isNotEmpty()
+          .noneMatch(store -> store.getOperatorId().startsWith("unused"));
+    }
+  }
+
+  @Test
+  void editGetsNewCenturyIfNoStateDependsOnIt() throws Exception {
+    String script =
+        TRINO_TABLES
+            + "SELECT k, 2 * COUNT(*) FROM events WHERE %s > v GROUP BY k".formatted(PARSED_YEAR);
+
+    Successor edited =
+        acceptChanges(
+            script.replace("2 *", "3 *"),
+            storeJobWithFirstYear(script, List.of()),
+            "trino-two-digit-years");
+
+    assertThat(collectFirstYears(edited.stream().plan()))
+        .isEqualTo(collectFirstYears(planScript(script).getStream()));
+  }
+
+  /** The expected failure of the known issue manuals-2. The edit should keep the century. */
+  @Test
+  void refusesEditIfChangedCenturyAlsoFiltersBoundedTable() {
+    String script =
+        TRINO_TABLES
+            + """
+            SELECT %s, 2 * COUNT(*) FROM events
+            WHERE k IN (SELECT k FROM rates WHERE year(parse_datetime(CAST(rate AS varchar), 'yy')) > 2000)
+            GROUP BY 1"""
+                .formatted(PARSED_YEAR);
+    Predecessor job = storeJobWithFirstYear(script, List.of());
+
+    assertThatThrownBy(() -> resumeJob(script.replace("2 *", "3 *"), job, "trino-two-digit-years"))
+        .hasMessageContaining("the checkpoint has no state for it");
+  }
+
+  /** Returns the stopped job of an earlier year, or of e39a200f if {@code firstYear} is empty. */
+  private Predecessor storeJobWithFirstYear(String script, List<Expression> firstYear) {
+    Predecessor job = storeJob(script, firstYear.isEmpty() ? Release.FOURTH : Release.CURRENT);
+    JobPlan plan = job.plan().orElseThrow();
+    StreamPlan stream =
+        rewriteParserCalls(
+            plan.getStream(),
+            call -> {
+              Call.Builder result = call.getCall().toBuilder().removeArguments(2);
+              firstYear.forEach(year -> result.addArguments(2, year));
+              return call.toBuilder().setCall(result).build();
+            });
+    return job.withPlan(Optional.of(plan.toBuilder().setStream(stream).build())).markEdited();
+  }
+
+  private static Set<List<Expression>> collectFirstYears(StreamPlan plan) {
+    Set<List<Expression>> firstYears = new HashSet<>();
+    var _ =
+        rewriteParserCalls(
+            plan,
+            call -> {
+              List<Expression> arguments = Expressions.getArguments(call);
+              firstYears.add(arguments.subList(2, arguments.size() - 2));
+              return call;
+            });
+    return firstYears;
+  }
+
+  private static StreamPlan rewriteParserCalls(
+      StreamPlan plan, UnaryOperator<Expression> rewriter) {
+    return PlanRewriter.createForCalls(
+            call ->
+                Expressions.isCall(call, BuiltInScalar.PATTERN_PARSE) ? rewriter.apply(call) : call,
+            UnaryOperator.identity())
+        .rewritePlan(plan);
   }
 
   @Test
