@@ -2,14 +2,16 @@
 
 **Found by** an independent model tester of everyday workflows.
 
-**Symptom.** `ALTER TABLE ... DROP COLUMN` was refused with "the running stream job writes its column", although the job's `INSERT` does not name it.
+**Symptom.** `ALTER TABLE ... DROP COLUMN` is refused with "the running stream job writes its column", although the job's `INSERT` does not name it.
 
-**Cause.** The sink had all columns of the table, and wrote NULL to the omitted ones. The refusal was accurate: the job's files and the hash of their stored names include those columns, so its next commit would have failed.
+**Cause.** The sink has all columns of the table, and writes NULL to the omitted ones. The refusal is accurate: the job's files and the hash of their stored names include those columns, so its next commit would fail.
 
-**Fix.** Since protocol version 7, `UnwrittenColumns` removes them from the sink of a stream job, if the Delta table exists and the script does not declare its columns. The job then runs like one whose table has got those columns later.
+**Open.** One attempt removed the omitted columns from the sink of a new stream job. It allowed the drop, and was reverted for these regressions:
 
-**Open.** A resume or an edit keeps the columns of its predecessor's sink, because buffered final rows and unpublished commits have them. So a column stays bound if an earlier job of the chain has named it or ran before the activation. So do the columns of a table with a `CHECK` constraint, whose conditions are compiled by column index, and those of a sink that an edit adds.
+- The new files lacked the omitted columns, and `to_pyarrow_dataset()` of delta-rs 1.5.0 then found no row for `omitted_column IS NULL` (markers-4). Only files that store the column avoid that.
+- An `INSERT` that names only partition columns was refused (markers-2).
+- An edit was refused if it removed the column list, or named a further column while rows were unpublished.
 
-**Cost.** An edit that names a further column is refused while the job has unpublished rows, and one that removes the column list is refused if the positions differ.
+A fix must keep the NULL columns in the files, and let the committer accept files with a column that has since been dropped.
 
-**Test.** `ResumedColumnsTest.keepsTotalsWhenOmittedSinkColumnsAreDropped`, whose last assertion shows the remainder.
+**Test.** `system-tests/known-issues/streams/unwritten_column_cannot_be_dropped.py`, an expected failure.

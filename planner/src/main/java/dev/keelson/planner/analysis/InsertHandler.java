@@ -24,11 +24,6 @@ record InsertHandler(ScriptAnalysis analysis, QueryAnalyzer queries)
         mode,
         statement.columnNames(),
         queries.compileOutput(name, statement.query(), name.value()));
-    if (!statement.columnNames().isEmpty()) {
-      writes.setOptionalColumns(
-          definition.getName(),
-          table.listOptionalSinkColumns(analysis.getRequest().resume().isPresent()));
-    }
     if (writes.equals(analysis.getWrites())) {
       table.markWritten();
       queries.getStaleReads().addWrite(name, definition);

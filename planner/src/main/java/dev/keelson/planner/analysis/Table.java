@@ -356,24 +356,6 @@ public final class Table implements Relation {
         && isStored();
   }
 
-  /**
-   * Lists the columns that a stream job's sink need not declare if no INSERT names them. A resumed
-   * job keeps those of its predecessor, because its state and its unpublished rows have them.
-   */
-  List<String> listOptionalSinkColumns(boolean isResumed) {
-    List<String> formerNames =
-        Lists.transform(resumedSinkColumns.former(), FieldDescriptor::getName);
-    if (!hasCapability(TableCapability.HAS_HISTORY)
-        || !infersSinkColumns()
-        || (isResumed && formerNames.isEmpty())) {
-      return List.of();
-    }
-    return getColumns().stream()
-        .map(Field::name)
-        .filter(column -> TableColumns.findName(formerNames, column).isEmpty())
-        .toList();
-  }
-
   /** An edited script can mean the former or the current positions of the columns. */
   void checkPositionalInsert() {
     if (!keepsSinkColumns

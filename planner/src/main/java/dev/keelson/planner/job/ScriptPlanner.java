@@ -141,10 +141,6 @@ public final class ScriptPlanner {
               .formatted(table.value()));
     }
     writes.applyRequiredConditions();
-    // A leader of e39a200f would resume the job with all columns of the table.
-    if (isStream && !MixedReleases.mayHavePreviousWorker(analysis.getRequest().protocolVersion())) {
-      writes.removeUnwrittenColumns();
-    }
     writes.applyPrimaryKeys(analysis.getScans());
     writes.applyColumnConstraints(isStream);
     if (analysis.getProfiledStatement().orElse(null) instanceof Token statement

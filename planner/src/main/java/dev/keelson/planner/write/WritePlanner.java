@@ -39,7 +39,6 @@ import dev.keelson.spi.TableCommands;
 import dev.keelson.spi.TableSink;
 import dev.keelson.spi.function.BuiltInScalar;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -64,7 +63,6 @@ public final class WritePlanner {
   private final List<LogicalNode> roots = new ArrayList<>();
   private final Set<LogicalNode> rootsWithCondition = new HashSet<>();
   private final Set<LogicalNode> rootsWithUpdateFlag = new HashSet<>();
-  private final Map<String, List<String>> optionalColumnsByTable = new HashMap<>();
 
   public WritePlanner(ConnectorRegistry connectors, ScriptScope scope) {
     this.connectors = connectors;
@@ -490,32 +488,6 @@ public final class WritePlanner {
                 columns.removeLast(),
                 Expressions.createString(message));
         sink.node().setInput(0, rows.addProject(List.of(check), columns));
-      }
-    }
-  }
-
-  /** Records the columns that {@link #removeUnwrittenColumns} may remove from a table's sink. */
-  public void setOptionalColumns(String tableName, List<String> columnNames) {
-    optionalColumnsByTable.put(tableName, columnNames);
-  }
-
-  /**
-   * In an optimized stream job, removes from each sink the optional columns that no INSERT names,
-   * so that they can be dropped or renamed while the job runs. It must precede {@link
-   * #applyPrimaryKeys}.
-   */
-  public void removeUnwrittenColumns() {
-    for (Sink sink : sinks.values()) {
-      SinkDefinition definition = sink.getDefinition();
-      UnwrittenColumns unwritten =
-          UnwrittenColumns.findColumns(
-              definition,
-              optionalColumnsByTable.getOrDefault(definition.getTable().getName(), List.of()));
-      if (!unwritten.isEmpty()) {
-        PlanNode.Builder operator = sink.node().getOperator().toBuilder();
-        operator.getSinkBuilder().setSink(unwritten.removeColumns());
-        sink.node().setOperator(operator);
-        sink.node().setInput(0, sink.node().getInput(0).selectColumns(unwritten.keptIndexes()));
       }
     }
   }

@@ -10,7 +10,6 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -196,63 +195,6 @@ class ResumedColumnsTest {
           "Kiel,Oslo," + count);
       stopJob();
     }
-  }
-
-  @Test
-  void keepsTotalsWhenOmittedSinkColumnsAreDropped() throws Exception {
-    cluster.runJob(
-        """
-        CREATE SCHEMA omitted;
-        CREATE TABLE omitted.totals (note VARCHAR, depot INT PRIMARY KEY NOT ENFORCED, label VARCHAR, cents BIGINT, n BIGINT);
-        CREATE TABLE omitted.charges (note VARCHAR, cents INT, fee INT, label VARCHAR)""");
-    cluster.runJob("INSERT INTO omitted.totals (note, depot, label) VALUES ('a', 1, 'north')");
-    String script =
-        """
-        INSERT INTO omitted.totals (depot, cents%s) SELECT depot, SUM(cents)%s FROM scans GROUP BY depot;
-        INSERT INTO omitted.charges (cents) SELECT cents FROM scans;
-        INSERT INTO omitted.charges (fee) SELECT 1 FROM scans""";
-    String query =
-        "SELECT label, cents, COALESCE(n, 0), c, f FROM omitted.totals, (SELECT SUM(cents) c, SUM(fee) f FROM omitted.charges)";
-    startJob(script.formatted("", ""));
-    writeEvent(1);
-    cluster.waitForRows(query, "north,1,0,1,1");
-
-    cluster.runJob("ALTER TABLE omitted.totals DROP COLUMN note");
-    cluster.runJob("ALTER TABLE omitted.charges DROP COLUMN note");
-    assertThatThrownBy(() -> cluster.runJob("ALTER TABLE omitted.charges DROP COLUMN fee"))
-        .hasMessageContaining("writes its column fee");
-    writeEvent(20);
-    cluster.waitForRows(query, "north,21,0,21,2");
-
-    stopJob();
-    cluster.runJob("ALTER TABLE omitted.charges DROP COLUMN label");
-    resumeJob(script.formatted("", ""));
-    writeEvent(300);
-    cluster.waitForRows(query, "north,321,0,321,3");
-
-    replaceJob(script.formatted(", n", ", COUNT(*)"));
-    writeEvent(4000);
-    cluster.waitForRows(query, "north,4321,1,4321,4");
-
-    replaceJob(script.formatted("", ""));
-    writeEvent(50000);
-    cluster.waitForRows(query, "north,54321,1,54321,5");
-    // The expected failure of the known issue workflow-18: a sink keeps its predecessor's columns.
-    assertThatThrownBy(() -> cluster.runJob("ALTER TABLE omitted.totals DROP COLUMN n"))
-        .hasMessageContaining("writes its column n");
-  }
-
-  private void replaceJob(String script) {
-    jobId =
-        cluster
-            .getClient()
-            .submitJob(
-                createRequest(script)
-                    .withOptions(
-                        Map.of(
-                            "stream.resume.allow-new-state", "true",
-                            "stream.resume.allow-dropped-state", "true"))
-                    .withReplacedJobId(jobId));
   }
 
   private static String declareTable(String name, String clauses, String options) {
