@@ -13,7 +13,7 @@ row counts, which an append can restore. K6 stays fixed, because it lost rows si
 
 After a `DELETE` that removes the last file and adds none, the idle job records the table's newest remaining file.
 
-**Test.** `DeltaConflictTest.verifiesCompactionWhileStreamIsIdle`; the known issue `history/compaction_taken_for_rollback.py`.
+**Test.** `DeltaConflictTest.verifiesCompactionWhileStreamIsIdle`; the known issue `delta/compaction_taken_for_rollback.py`.
 `verifiesDeletionOfLastFileWhileStreamIsIdle` covers the deletion.
 
 **Why the rest has no fix.** "Compact the job's rows" and "restore an earlier version, append as many rows, and compact" leave the same checkpoint once the commit files are gone: the job's marker, and files that it has not written. A checkpoint stores neither operations nor `dataChange`. Only the rows differ, and the job keeps no copy or checksum of them, which other writers' appends would invalidate anyway.

@@ -5,4 +5,4 @@
 - **Cause:** The list counted as computed from the filtered rows if both filters read the same column.
 - **Fix:** None. Requiring the same filter silently kept erased rows (retest-4), and was undone. The error names the option.
 - **Remaining:** The latest days of the filtered rows are such a list. It lacks an emptied day whether or not that day is among the latest, so the job needs the option.
-- **Test:** The expected failure `overwrites-2`.
+- **Test:** `OverwriteTest.leavesScannedPartitionUnwrittenOnlyWithOption`.

@@ -6,4 +6,6 @@
 - **Fix:** None. An attempt made `JoinSelection.mayLackEmptiedPartitions` true for every filtered list. That also refused
   `email = 'kept' AND region = (SELECT region FROM t WHERE id = 1)`, an ordinary rewrite of one partition, and was undone.
   Both forms select partitions by one column and rows by another, so only the author knows whether an omitted partition is meant to be emptied.
-- **Test:** The expected failure `overwrites-6`.
+- **Test:** `OverwriteTest.leavesScannedPartitionUnwrittenOnlyWithOption`.
+
+A [contract](../../overwrite-contract.md) has since replaced these rules. The job now fails unless the script sets `batch.overwrite.unwritten-partitions` = `keep`.

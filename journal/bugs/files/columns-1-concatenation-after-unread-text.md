@@ -6,6 +6,6 @@
 
 **Cause.** The fix of sources-2 compares only the KiB at the first file's read offset.
 
-**Fix.** Not attempted. It needs a comparison at every later line start.
+**Fix.** It needed a comparison at every later line start, which came with the [contract for monitored files](../../monitored-file-identity.md). The job now stops.
 
-**Test.** The known issue `columns/concatenation_is_not_detected.py`.
+**Test.** `ConcatenationDetectorTest.stopsAtConcatenationOfDeletedFiles`.

@@ -11,7 +11,7 @@ a column of values, unless it resembles the rows below it or another sampled fil
 The cost is that error for a plain file whose first row is such an outlier.
 
 A first record that names every field, apart from an index, above only words is the header. Every plain table of words has that form. So does a table with one outlier,
-if the further lines of a title resemble the rows. `full_title_taken_for_header.py` shows the limit.
+if the further lines of a title resemble the rows. `formats/csv_title_becomes_header.py` shows the limit.
 
 **Test.** `TextVariantsTest.refusesGroupLabelsAsInferredHeader`, `readsRandomTablesAndNeverTakesTheirTitlesForHeaders`,
 `infersHeaderAboveRecordThatResemblesRows` and `infersHeaderThatAnotherFileSettles`.

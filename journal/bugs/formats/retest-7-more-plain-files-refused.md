@@ -8,4 +8,4 @@
 
 **Fix.** None. Accepting them would bring those wrong answers back.
 
-**Test.** `ordinary_text_file_is_refused.py` shows the unnamed column.
+**Test.** `TextVariantsTest` asserts such refusals.

@@ -20,8 +20,7 @@ cluster has written is no longer read in parallel.
 such a moment 20 times. No general rule exists. If the transactions of two producers always overlap, every offset splits one. And before transaction
 version 2, a committed batch in one partition and an open one in another look the same whether they are one transaction or two.
 
-**Test.** The `batchRead` tests of `KafkaBatchReadTest`, and `compactedReadContinuesToTheSameCommitInAllPartitions`.
-`batchReadSplitsOverlappingTransactionsOfOtherProducers` is the expected failure.
+**Test.** The `batchRead` tests of `KafkaBatchReadTest`, and `compactedReadContinuesToTheSameCommitInAllPartitionsAndDeclarations`.
 
 **Second fix.** The default was a warning beside a wrong result, which an independent model tester of suspected faults showed with debits and credits. It is now `fail`.
 A topic whose transactions always overlap needs an explicit `warn`. `KafkaBatchReadTest.batchReadWarnsOrFailsIfTransactionsAlwaysOverlap` tests the default.

@@ -10,4 +10,4 @@ also read its own version or listing. The copies of one PostgreSQL database alre
 **Fix.** The sources of one plan share `InputVersions`, whose keys are canonical paths, or a topic and its cluster id. The planner registers all scans
 before it lists the splits of any.
 
-**Test.** `KafkaBatchReadTest.declarationsOfOneTopicEndAtTheSameCommit` and `repeatedScanOfACompactedTopicDoesNotMoveItsEnd`, and `InputVersionsTest`.
+**Test.** `KafkaBatchReadTest.declarationsOfOneTopicEndAtTheSameCommit` and `compactedReadContinuesToTheSameCommitInAllPartitionsAndDeclarations`, and `InputVersionsTest`.

@@ -8,4 +8,4 @@
 
 **Fix.** Those releases cannot change, so the changelog now requires every table that is written after the upgrade to be restored too.
 
-**Test.** None in CI, because it needs an earlier release. `runbook/downgrade_has_stale_epoch.py` follows the former procedure.
+**Test.** None in CI, because it needs an earlier release.

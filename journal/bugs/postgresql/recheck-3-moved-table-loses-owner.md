@@ -15,6 +15,6 @@ A role that may read the marker but not move it gets `ACCESS_DENIED`.
 **Limit.** Nothing links a table to its marker if the role may not read the old schema, or if a table without a sample is both renamed and restored. It then
 looks like any table with rows, which a new job may write. The old job's resume is refused.
 
-**Test.** The two `PostgresCommitTest.renamedTableKeepsItsOwner` tests, and `restoredMarkerOfADroppedTableOwnsNoOtherRows`.
+**Test.** The two `PostgresCommitTest.renamedTableKeepsItsOwner` tests, and `restoredMarkerWithoutATableRefusesANewJobUntilTheUserRulesItOut`.
 
 **Later fix.** A new job on a table with rows is refused if the role cannot read a marker table that was restored from a dump together with that table. The catalog shows such a restore: Keelson creates the marker table and its key in a transaction of their own, whereas a restore adds the keys after all tables. Refusing whenever any marker table is unreadable was rejected, because it would affect every database that two teams share. The cost is `sink.last-applied-commit` = `0` once for such a table. `PostgresCommitTest.movedAndRestoredTableRefusesANewJobThatCannotReadItsMarker` shows it.

@@ -29,8 +29,7 @@ attempts and are reset by a crash. A trigger would be exact, but needs a privile
 With the first version of this and the other new checks of markers and locks, the median of 400 upserts of 100 rows rose from 11 ms to 18 ms, in one
 run over loopback on four cores of a shared machine.
 
-**Test.** `PostgresCommitTest.continuesOnReloadedRowsOnlyIfTheyAreCurrentOrConfirmed`,
-`appendsContinueAfterAConsumerButNotOnOlderRows` and `appendsStopOnlyAtAnOlderReloadAmongRandomMaintenance`.
+**Test.** `PostgresCommitTest.continuesOnReloadedRowsOnlyIfTheyAreCurrentOrConfirmed`. A [checksum of all rows](../../postgresql-checksums.md) has since replaced the samples.
 
 ## A partial restore gave only a warning
 

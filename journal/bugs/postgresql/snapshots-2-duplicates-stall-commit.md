@@ -8,4 +8,4 @@
 
 **Fix.** Beyond the limit, such a row is paired with the latest 8 candidates. That was not enough: the script still timed out, in one run on a busy machine.
 
-**Test.** `snapshots/trigger_rejections_stall_commit.py`.
+**Test.** `postgresql/trigger_rejections_stall_commit.py`.

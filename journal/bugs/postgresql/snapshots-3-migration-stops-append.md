@@ -8,4 +8,6 @@
 
 **Fix.** None. The catalog resembles that of a restore, and a missed restore is worse than a resumable failure.
 
-**Test.** The known issue `snapshots/migration_stops_append.py`.
+**Test.** `PostgresCommitTest.appendsContinueAfterARewriteOnlyOnTheJobsRows`.
+
+A [checksum of all rows](../../postgresql-checksums.md) has since replaced that check. A rewrite now stops the job only if the rows differ from those that the job has left.

@@ -8,4 +8,4 @@
 
 **Fix.** That fallback is removed, so the task waits for another worker.
 
-**Test.** `RetrySimulationTest` and `isolation/crashing_worker_fails_job_beside_long_task.py`.
+**Test.** `RetrySimulationTest.toleratesACrashingWorkerWhileTheOtherRunsALongTaskOfAnotherJob`.

@@ -6,6 +6,6 @@
 
 **Cause.** The JVM and the client libraries need about 130 MiB, and the heap is already at its minimum of 55 MiB.
 
-**Fix.** None yet. A minimum `--memory` of 202m would hold, but would refuse the packed clusters that use neither service.
+**Fix.** None; it is the known issue K17. A minimum `--memory` of 202m would hold, but would refuse the packed clusters that use neither service.
 
 **Test.** The expected failure `K17`.

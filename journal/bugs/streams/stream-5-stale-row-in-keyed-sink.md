@@ -16,4 +16,6 @@ another group's deletion would then remove a valid row. A condition that fails t
 An earlier release's checkpoint has no copy of a file. Its resume keeps the earlier files, and is refused if one has changed. 272d3c3b deleted its copy of such a PostgreSQL table when the job ended, and f316c2a
 its plan. Nothing stored then differs between a changed table and an unchanged one, so the job reads the table again and the client warns. A refusal would stop every such job, and could only offer the same reload.
 
-**Test.** `ResumedStreamTest.keyedSinkRetainsTableThatDecidesItsRows`, `refusesChangedFileOfCheckpointWithoutCopy`, `knownIssueReadsTableAgainWhoseEarlierRowsAreUnknown`, `refusesConditionThatWouldLeaveStaleSinkRows` and `refusesChangedSourceOperatorSinkKeyOrEventTime`.
+**Test.** `ResumedStreamTest.keyedSinkRetainsTableThatDecidesItsRows`, `refusesChangedFileOfCheckpointWithoutCopy`, `refusesConditionThatWouldLeaveStaleSinkRows` and `refusesChangedSourceOperatorSinkKeyOrEventTime`.
+
+The reload of such a table has since come to need the acceptance `unrecorded-table-rows`: `PlannedResumeTest.readsTableWhoseEarlierRowsAreUnknownOnlyAfterAcceptance`.

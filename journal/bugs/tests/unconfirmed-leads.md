@@ -6,4 +6,5 @@
 | Masters | A new group of three did not become ready. | Once, without logs, on an overloaded machine. See also rollout-9. |
 | Helm | `workers.maxCount=0` after scaling fails with a conflict on `.spec.replicas`. The chart of e39a200f drops to one worker after the autoscaler was enabled. | Once each |
 | Debezium | A column that is added with a default is not in the required settings. | Reading |
+| Debezium | Debezium 3.7.1 can send a `date[]` as null when two snapshots overlap, which would give a wrong row. | `DebeziumTableTest` omits that type for this reason. |
 | Stream jobs | If an aggregation's held changes cancel completely and an edit changes its input types, the restore may fail with `INCOMPATIBLE_STATE`. | Reading. In one attempt, the edit was refused because the version was partly read. |
