@@ -123,10 +123,15 @@ record RuntimeSelection(
           .ifPresentOrElse(conjuncts::add, () -> omittedConjuncts.add(conjunct));
     }
     RuntimeSelection result = withRows(rows, ownValues, phase);
+    boolean isScalar =
+        RuntimeSelections.isSingleRow(other)
+            || (join.getType() == JoinNode.Type.SINGLE && Joins.listConjuncts(node).isEmpty());
+    if (!isScalar && !(omittedConjuncts.isEmpty() && isListOfFiles(node, other, otherOffset))) {
+      return result.mapColumns(join.getOutputColumnsCount(), join::getOutputColumns);
+    }
     if (!Joins.emitsUnmatchedRows(join.getType(), inputIndex)) {
       conjuncts.removeIf(conjunct -> !dependsOnFile(conjunct));
-      // Without the join's keys, the comparison could cost far more than the join.
-      if (!conjuncts.isEmpty() && (hasEquality(conjuncts) || !hasEquality(omittedConjuncts))) {
+      if (!conjuncts.isEmpty()) {
         result = result.selectMatches(other, conjuncts);
       }
     } else if (omittedConjuncts.isEmpty() && !values.isEmpty()) {
@@ -136,6 +141,18 @@ record RuntimeSelection(
               : withRows(rows, joinedValues, phase).appendMatches(other, conjuncts);
     }
     return result.mapColumns(join.getOutputColumnsCount(), join::getOutputColumns);
+  }
+
+  /**
+   * Returns whether {@code other}, the input of {@code join} from column {@code offset} on, only
+   * names files that no condition has selected yet. Any other join may rightly have no match.
+   */
+  private boolean isListOfFiles(LogicalNode join, LogicalNode other, int offset) {
+    BitSet keyColumns = Expressions.findColumns(Joins.listConjuncts(join));
+    return rows.equals(files.getNode())
+        && join.getOperator().getJoin().getOutputColumnsList().stream()
+            .filter(column -> column >= offset && column < offset + other.getColumnCount())
+            .allMatch(keyColumns::get);
   }
 
   /** {@code conjuncts} read the columns of {@code rows}, and then those of {@code other}. */
@@ -236,10 +253,6 @@ record RuntimeSelection(
               || readsInnerJoin(node.getInput(0));
       default -> false;
     };
-  }
-
-  private static boolean hasEquality(List<Expression> conjuncts) {
-    return conjuncts.stream().anyMatch(term -> Expressions.isCall(term, BuiltInScalar.EQUAL));
   }
 
   private boolean dependsOnFile(Expression value) {

@@ -58,6 +58,13 @@ public final class RuntimeSelections {
     return requirements;
   }
 
+  static boolean isSingleRow(LogicalNode node) {
+    return node.getOperator().hasProject()
+        ? isSingleRow(node.getInput(0))
+        : node.getOperator().hasAggregate()
+            && node.getOperator().getAggregate().getKeyColumnsCount() == 0;
+  }
+
   private static LogicalNode createTest(List<RuntimeSelection> selections) {
     List<Expression> marker = List.of(Expressions.TRUE);
     List<LogicalNode> evidence = new ArrayList<>();
@@ -147,13 +154,6 @@ public final class RuntimeSelections {
           ? isSingleRow(node.getInput(inputIndex)) && !isSingleRow(node.getInput(1 - inputIndex))
           : !Joins.emitsUnmatchedRows(type, inputIndex)
               && (Joins.emitsUnmatchedRows(type, 1 - inputIndex) || inputIndex == 1);
-    }
-
-    private static boolean isSingleRow(LogicalNode node) {
-      return node.getOperator().hasProject()
-          ? isSingleRow(node.getInput(0))
-          : node.getOperator().hasAggregate()
-              && node.getOperator().getAggregate().getKeyColumnsCount() == 0;
     }
   }
 }

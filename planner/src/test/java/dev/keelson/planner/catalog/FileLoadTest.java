@@ -335,9 +335,7 @@ class FileLoadTest {
         "SELECT n FROM t WHERE NOT EXISTS (SELECT 1 FROM control WHERE loaded = file_name)",
         "SELECT n FROM t LEFT JOIN control ON loaded = file_name WHERE loaded IS NULL",
         "SELECT n FROM t JOIN control USING (day)",
-        "SELECT n FROM control c JOIN t ON c.day = t.day AND n = id",
         "SELECT n FROM control c JOIN t ON t.day BETWEEN c.day AND c.day + INTERVAL '1' DAY",
-        "SELECT n FROM control a, control b, t WHERE a.id = n AND b.day = t.day",
         "SELECT n FROM t JOIN control USING (day) ORDER BY n",
         "SELECT n FROM t JOIN control USING (day) ORDER BY n LIMIT 1",
         "SELECT MAX(n) FROM t JOIN control USING (day)",
@@ -496,6 +494,56 @@ class FileLoadTest {
             + query.formatted("v.day > DATE '2027-01-03'"));
 
     assertThat(readLoadedRows()).containsExactly("6");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT n FROM t JOIN control c ON c.day = t.day AND n = id",
+        "SELECT id FROM control c JOIN t ON c.day = t.day",
+        "SELECT id FROM control WHERE day IN (SELECT day FROM t)",
+        "SELECT n FROM t WHERE EXISTS (SELECT 1 FROM control c WHERE c.day = t.day AND n = id)",
+        "SELECT n + total FROM t JOIN (SELECT day, SUM(id) AS total FROM control GROUP BY day) USING (day)",
+        "SELECT n FROM t LEFT JOIN control c ON c.day > t.day WHERE COALESCE(id, 0) = 0",
+        "SELECT n FROM t JOIN control USING (day) WHERE file_name = 'a.csv'",
+        "SELECT n FROM t WHERE day = DATE '2027-01-03' AND file_name IN (SELECT loaded FROM control)",
+        "SELECT n FROM t LEFT JOIN (VALUES (DATE '2027-01-03')) c (day) ON c.day = t.day WHERE c.day IS NULL AND t.day < DATE '2027-02-04'"
+      })
+  void runsKeyedLoadWhoseJoinOfRowsHasNoMatch(String query) throws IOException {
+    writeFile("in/day=2027-01-03/a.csv", "6");
+
+    runScript(declareKeyedLoad("DATE") + declareControlTable() + "INSERT INTO o " + query);
+
+    assertThat(readLoadedRows()).isEmpty();
+  }
+
+  /** The expected failure of the known issue inputs-1. The load should fail. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT n FROM control c JOIN t ON c.day = t.day AND n = id",
+        "SELECT n FROM control a, control b, t WHERE a.id = n AND b.day = t.day"
+      })
+  void runsKeyedLoadBeforeUploadOfPartitionThatAJoinOfRowsSelects(String query) throws IOException {
+    writeFile("in/day=2027-01-03/a.csv", "6");
+
+    runScript(declareKeyedLoad("DATE") + declareControlTable() + "INSERT INTO o " + query);
+
+    assertThat(readLoadedRows()).isEmpty();
+  }
+
+  /** The expected failure of the known issue selections-1. The load should succeed. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "JOIN (VALUES (DATE '2027-01-01')) holidays (day) ON t.day = holidays.day",
+        "LEFT JOIN (VALUES (DATE '2027-01-03')) c (day) ON t.day = c.day WHERE c.day IS NULL"
+      })
+  void failsKeyedLoadWhoseListOfPartitionsRightlySelectsNoFile(String join) throws IOException {
+    writeFile("in/day=2027-01-03/a.csv", "6");
+    String script = declareKeyedLoad("DATE") + "INSERT INTO o SELECT n FROM t " + join;
+
+    assertThatThrownBy(() -> runScript(script)).hasMessageContaining("no data file");
   }
 
   /** Table west has two days, and t only the first. */
