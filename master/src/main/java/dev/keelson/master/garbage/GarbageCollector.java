@@ -318,8 +318,16 @@ public final class GarbageCollector {
                         nowMillis,
                         FILE_SWEEP_DELAYS_MILLIS,
                         nowMillis,
-                        () -> stagedDataDeleter.accept(job)))
+                        () -> deleteLateWrites(job)))
         .forEach(job -> sweep.addExpiredJobIds(job.getJobId()));
+  }
+
+  private void deleteLateWrites(JobRecord job) {
+    // Without the job's record, an intent would keep the load key.
+    if (!JobRecords.holdsLoadKey(job)) {
+      new LoadKeyArchive(context).storeOutcome(job);
+    }
+    stagedDataDeleter.accept(job);
   }
 
   /** A successor that has published nothing does not record which tables hold the checkpoint. */

@@ -10,6 +10,8 @@ import dev.keelson.master.commit.CommitFixture;
 import dev.keelson.master.commit.JobIds;
 import dev.keelson.master.commit.PublishRequests;
 import dev.keelson.master.raft.LeadershipLostException;
+import dev.keelson.master.request.LoadKeyArchive;
+import dev.keelson.master.request.LoadKeys;
 import dev.keelson.master.request.RequestGate;
 import dev.keelson.master.stream.StreamAction;
 import dev.keelson.protocol.control.OperatorSnapshot;
@@ -771,6 +773,48 @@ class GarbageCollectorTest {
     return StreamCheckpoint.newBuilder()
         .addOperators(
             OperatorSnapshot.newBuilder().addFiles(StateFile.newBuilder().setUri(stateUri)));
+  }
+
+  @Test
+  void deletesALateIntentOfACancelledLoadWhenItLeavesTheHistory() {
+    JobRecord load = cancelLoad();
+    new LoadKeyArchive(fixture.context).storeIntent(load);
+
+    runBatchJobs("next");
+    sweep(1);
+
+    assertThat(listJobIds()).containsExactly("next");
+    assertThat(new LoadKeys(fixture.context).findHolder("key")).isEmpty();
+  }
+
+  /** The expected failure of the known issue intents-1. The key should be free. */
+  @Test
+  void keepsTheKeyOfACancelledLoadWhoseIntentArrivesAfterItsExpiry() {
+    JobRecord load = cancelLoad();
+    runBatchJobs("next");
+    sweep(1);
+
+    new LoadKeyArchive(fixture.context).storeIntent(load);
+    sweep(4);
+
+    assertThat(new LoadKeys(fixture.context).findHolder("key"))
+        .contains(new LoadKeys.Holder("load", "", JobOutcome.ABANDONED));
+  }
+
+  /** Returns the record from before the cancellation, after the last sweep of the job. */
+  private JobRecord cancelLoad() {
+    fixture
+        .context
+        .log()
+        .appendRecord(
+            LogRecord.newBuilder()
+                .setJobId("load")
+                .setSubmission(
+                    CommitFixture.createSubmission("load", false, "a").setLoadKey("key")));
+    JobRecord load = fixture.getJob("load");
+    fixture.endJob("load", JobOutcome.CANCELLED);
+    sweep(4);
+    return load;
   }
 
   private void sweep(int count) {
