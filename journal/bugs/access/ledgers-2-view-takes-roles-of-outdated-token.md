@@ -6,6 +6,6 @@
 
 **Cause.** Since the fix of tokens-6, a token without an issue time no longer deletes the stored one, which `GrantEnforcer` and `ViewMaintainer` apply to every view of that user.
 
-**Fix.** Open. A stored token could be ignored for a view that a token without an issue time has created later.
+**Fix.** From protocol version 7 on, a view that such a token creates stores its creation time with its owner. Only a token issued over 60 s later replaces its roles, as for a stream job. Deleting the stored token instead would bring back tokens-6.
 
-**Test.** `system-tests/known-issues/users/view_takes_roles_of_outdated_token.py`, also with `TRIGGER=gained-role`.
+**Test.** `NamedUserTest.viewOfTokenWithoutIssueTimeTakesRolesOfLaterTokensOnly`.

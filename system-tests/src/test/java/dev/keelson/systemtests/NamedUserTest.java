@@ -348,6 +348,60 @@ class NamedUserTest {
     }
   }
 
+  /**
+   * The earlier token of erin has more privileges than the view's creator, and that of fay fewer.
+   */
+  @ParameterizedTest
+  @CsvSource({
+    "erin, keelson-operator, true",
+    "fay, keelson-submitter, true",
+    "gus, keelson-operator, false"
+  })
+  void viewOfTokenWithoutIssueTimeTakesRolesOfLaterTokensOnly(
+      String userName, String earlierRoleName, boolean revokesGrant) throws InterruptedException {
+    createSchemaForRole(userName, "cashiers");
+    runScript(
+        operator,
+        """
+        CREATE SCHEMA %1$s_own; USE %1$s_own; GRANT ALL ON SCHEMA %1$s_own TO USER %1$s;
+        CREATE TABLE t WITH ('source.monitor-interval' = '100 ms') AS SELECT 1 AS k;
+        CREATE TABLE counts (k INT, n BIGINT, PRIMARY KEY (k) NOT ENFORCED)"""
+            .formatted(userName));
+    try (KeelsonClient client = createRunner(userName, START_TIME, earlierRoleName).client()) {
+      client.cancelJob(
+          client.submitJob(
+              SubmitJobRequest.forScript(
+                  "SET 'parallelism.default' = '1'; USE %s_own; INSERT INTO counts SELECT k, COUNT(*) FROM t GROUP BY k"
+                      .formatted(userName))));
+    }
+    String viewName = userName + ".m";
+    JobRunner creator =
+        createRunner(ISSUER.createToken(userName, Users.SUBMITTER_ROLE, "cashiers"));
+    try (KeelsonClient client = creator.client()) {
+      runScript(
+          creator,
+          "SET 'parallelism.default' = '1'; CREATE MATERIALIZED VIEW %s WITH ('freshness' = '1 s') AS SELECT SUM(k) AS n FROM %s.t"
+              .formatted(viewName, userName));
+      runScript(operator, "INSERT INTO %s.t VALUES (1)".formatted(userName));
+      waitForRows("TABLE " + viewName, "2");
+      String jobId = client.searchJobs(viewName, JobState.RUNNING).jobs().getFirst().id();
+
+      if (revokesGrant) {
+        runScript(operator, "REVOKE ALL ON SCHEMA %s FROM ROLE cashiers".formatted(userName));
+      } else {
+        // An iat has whole seconds, and must be over 60 s after the creation.
+        Thread.sleep(1001);
+        sendToken(userName, Instant.now().plusSeconds(60), Users.SUBMITTER_ROLE);
+      }
+
+      waitUntil("the job has ended", () -> client.getJob(jobId).state().isTerminal());
+      assertThat(client.getJob(jobId).error().message()).contains("on schema " + userName);
+    } finally {
+      runScript(
+          operator, "DROP SCHEMA %1$s CASCADE; DROP SCHEMA %1$s_own CASCADE".formatted(userName));
+    }
+  }
+
   @Test
   void storesNoCellValueOfAStreamJobInTheMastersLog() throws Exception {
     Path input = Files.createDirectory(directory.resolve("memos"));

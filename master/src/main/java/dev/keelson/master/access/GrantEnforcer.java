@@ -79,7 +79,7 @@ public final class GrantEnforcer {
     Submission submission = job.getSubmission();
     // The leader submits the job that maintains a view, so it has no token of its own.
     if (submission.getViewJob().hasFreshnessMillis()) {
-      return true;
+      return TokenRecorder.replacesOwnerRoles(token, submission.getUser());
     }
     // A REFRESH has replaced the maintenance, so a token that precedes it must not fail it.
     return TokenRecorder.isLaterTokenOfUser(token, job)

@@ -71,6 +71,13 @@ public final class TokenRecorder {
         .anyMatch(job -> isLaterTokenOfUser(token, job));
   }
 
+  /** Returns whether the stored {@code token} replaces the roles of a view's {@code owner}. */
+  public static boolean replacesOwnerRoles(UserIdentity token, UserIdentity owner) {
+    return !owner.hasViewCreationTimeMillis()
+        || token.getIssueTimeMillis()
+            > owner.getViewCreationTimeMillis() + JwtVerifier.MAX_CLOCK_SKEW_MILLIS;
+  }
+
   /** If the job's token has no issue time, the submit time plus the clock skew bounds it. */
   static boolean isLaterTokenOfUser(UserIdentity token, JobRecord job) {
     UserIdentity submitter = job.getSubmission().getUser();

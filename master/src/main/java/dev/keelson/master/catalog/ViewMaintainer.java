@@ -3,6 +3,7 @@ package dev.keelson.master.catalog;
 import dev.keelson.api.client.SubmitJobRequest;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.master.access.TokenRecorder;
 import dev.keelson.master.commit.LeaderContext;
 import dev.keelson.master.raft.LeadershipLostException;
 import dev.keelson.master.request.RequestRefusedException;
@@ -182,6 +183,7 @@ public final class ViewMaintainer {
             .state()
             .getUsers()
             .findLatestToken(creator.getName())
+            .filter(token -> TokenRecorder.replacesOwnerRoles(token, creator))
             .map(Users::removeIssueTime)
             .orElse(creator);
     try {

@@ -142,10 +142,7 @@ final class SubmissionPlanner {
         new ScriptRequest(
             jobId,
             request.script(),
-            new Session(
-                request.options(),
-                getBaseDirectory(request),
-                Users.removeIssueTime(requester.user())),
+            new Session(request.options(), getBaseDirectory(request), requester.user()),
             ChronoUnit.MICROS.between(Instant.EPOCH, now),
             Optional.empty(),
             new Catalog(

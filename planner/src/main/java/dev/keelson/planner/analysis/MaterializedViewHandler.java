@@ -5,6 +5,7 @@ import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.planner.ScriptRequest;
 import dev.keelson.planner.access.Users;
 import dev.keelson.planner.catalog.CatalogEditor;
 import dev.keelson.planner.catalog.CatalogEntries;
@@ -51,6 +52,7 @@ import java.util.Set;
  */
 record MaterializedViewHandler(ScriptAnalysis analysis, QueryAnalyzer queries)
     implements StatementHandler<ViewStatement> {
+  private static final int MIN_CREATION_TIME_PROTOCOL_VERSION = 7;
   private static final List<Field> KEY_COLUMNS =
       List.of(
           new Field("_keelson_row_id", DataType.BIGINT),
@@ -126,7 +128,7 @@ record MaterializedViewHandler(ScriptAnalysis analysis, QueryAnalyzer queries)
     definition.getViewBuilder().putAllJobOptions(jobOptions);
     UserIdentity user = analysis.getRequest().session().user();
     if (!user.equals(Users.UNNAMED)) {
-      definition.getViewBuilder().setOwner(user);
+      definition.getViewBuilder().setOwner(createOwner(user));
     }
     getEditor()
         .findEntry(name)
@@ -139,6 +141,15 @@ record MaterializedViewHandler(ScriptAnalysis analysis, QueryAnalyzer queries)
     definition.getViewBuilder().setHasRecordedStarts(true);
     definition.setTable(table.toBuilder().clearName().removeOptions(DdlText.FRESHNESS_OPTION));
     fillNewTable(name, definition, rows);
+  }
+
+  /** Only the creation time can order a token without an issue time among the user's others. */
+  private UserIdentity createOwner(UserIdentity user) {
+    ScriptRequest request = analysis.getRequest();
+    return user.hasIssueTimeMillis()
+            || request.protocolVersion() < MIN_CREATION_TIME_PROTOCOL_VERSION
+        ? Users.removeIssueTime(user)
+        : user.toBuilder().setViewCreationTimeMillis(request.submissionTimeMicros() / 1000).build();
   }
 
   private void refreshView(ViewStatement.Refresh statement) {

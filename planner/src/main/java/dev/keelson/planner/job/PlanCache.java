@@ -9,6 +9,8 @@ import com.google.common.primitives.Ints;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.planner.ScriptRequest;
+import dev.keelson.planner.Session;
+import dev.keelson.planner.access.Users;
 import dev.keelson.planner.catalog.Catalog;
 import dev.keelson.protocol.plan.JobPlan;
 import dev.keelson.spi.ConnectorContext;
@@ -52,11 +54,13 @@ public final class PlanCache {
     }
     ConnectorContext jobContext = ScriptPlanner.createJobContext(request, context);
     Cache<ScriptRequest, Entry> entries = getEntries(request.catalog());
+    Session session = request.session();
     ScriptRequest key =
         new ScriptRequest(
             "",
             request.script(),
-            request.session(),
+            new Session(
+                session.options(), session.baseDirectory(), Users.removeIssueTime(session.user())),
             0,
             Optional.empty(),
             Catalog.EMPTY,
