@@ -10,4 +10,4 @@
 
 **Test.** `RecordCompatibilityTest`.
 
-Those constructors and their test were later removed, because they existed only for old programs.
+Those constructors and their test were later removed, because they existed only for old programs. `TaskTotalsTest` asserts that one is missing.

@@ -11,6 +11,6 @@ An upsert writes the remaining rows of such a file separately with the original 
 
 **Failed attempt.** A `txn` marker recorded the removal of another engine's file. It missed the copies of e39a200f, and upserts and compactions still wrote the value back as UTC.
 
-**Still open.** The upserts and compactions of earlier releases left files that equal those of correct rows.
+**Still open.** The upserts and compactions of earlier releases left files that equal those of correct rows. `system-tests/known-issues/upgrades/former_upsert_hides_missing_time_zone.py` shows it.
 
 **Test.** `DeltaPartitionTimeTest`, `DeltaFeatureTest.usesPartitionTimeWithoutZoneOnlyWithOption`, `needsOptionForPartitionTimeWithoutZoneAfterRewrite` and `DeltaStreamModelTest.failsAtPartitionTimeWithoutZone`.

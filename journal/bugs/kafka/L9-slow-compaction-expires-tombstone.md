@@ -13,5 +13,6 @@ Records that retention has deleted cannot be verified, so a read from the earlie
 **Cost.** A topic with gaps is read twice up to its last gap. A compaction during the copy adds a third read and a sort of the keys. If the end cannot move, a record that a later one replaces during those reads fails the attempt.
 
 **What remains.** A stream job's first read of a changelog still allows 6 hours for a compaction, in `TopicReader.checkTombstoneRetention`. Its reader keeps no keys, and failing at every gap would refuse every compacted topic.
+`KafkaClusterTest.missesTombstoneThatExpiresEarlierThanTheRetentionImplies` shows it.
 
 **Test.** `KafkaBatchReadTest.copyFailsIfATombstoneExpiresBetweenTheReadsOfItsRecordAndItself`, `copyContinuesIfCompactionReplacesACopiedRecord` and `copyStartsAfterTheRecordsThatRetentionDeletesBeforeTheirVerification`.

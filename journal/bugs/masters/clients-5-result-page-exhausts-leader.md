@@ -8,6 +8,7 @@
 
 **Fix.** Workers write small blocks. The leader writes JSON row by row, and a page can end within a block. `ResultMemory` is reserved before
 each allocation and held until the page is sent. The cost is that reads can wait, and that a row is refused if its conservative estimate
-exceeds half of the heap. The estimate does not cover the expansion of a dictionary in a block that an earlier release wrote.
+exceeds half of the heap. The estimate does not cover the expansion of a dictionary in a block that an earlier release wrote,
+as `ResultReaderTest.decodesDictionaryOfEarlierReleaseBeyondTheHeapLimit` shows.
 
 **Test.** `ResultReaderTest`.

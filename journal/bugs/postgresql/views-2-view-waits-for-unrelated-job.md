@@ -8,4 +8,4 @@
 
 **Fix.** Not attempted. The fix of audit-2 stays, because that bug was silent.
 
-**Test.** None.
+**Test.** `system-tests/known-issues/postgresql/function_view_waits_for_unrelated_job.py`. Its trigger sleeps. With a wait for a lock, the query succeeds after the publication's lock timeout.

@@ -8,4 +8,4 @@
 
 **Fix.** Until version 7 is active, `MixedReleases` replaces the call in a batch plan by the former `CAST`. A stream job or a view that has accepted `trino-decimal-casts` still needs upgraded workers, so after a downgrade a view that keeps its plan waits for the next upgrade.
 
-**Test.** `KafkaStreamPlanTest.batchJobUsesNewDecimalKernelOnceNoPreviousWorkerCanRunIt`.
+**Test.** `KafkaStreamPlanTest.batchJobUsesNewDecimalKernelOnceNoPreviousWorkerCanRunIt`. `system-tests/known-issues/upgrades/former_leader_cannot_refresh_decimal_cast.py` shows the view's failure.

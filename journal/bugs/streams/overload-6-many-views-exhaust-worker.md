@@ -11,6 +11,6 @@ A later run had no such error and 205 MB of live objects, of which 149 were arra
 Heap dumps then showed the largest holders: the `ChangeBuffer` of each `HoldOperator`, with up to 8 MiB until the next barrier, and the unreserved 1 MiB of each memory table, which an idle view keeps. Permits bound neither.
 Both now depend on the worker's capacity per stream task. In one run each on a loaded machine, the slowest query beside 60 views took 40 s before, 24 s with the smaller buffers, and 16 s with both changes. The views were still not current after 110 s.
 
-The rest of the heap is the batch-sized arrays of each operator. Only a limit on a worker's stream tasks would bound those, and it is still missing.
+The rest of the heap is the batch-sized arrays of each operator. Only a limit on a worker's stream tasks would bound those, and it is still missing, as `StreamCapacityTest` shows.
 
 **Test.** `RangeReadPermitsTest`, `ChangeBufferTest.spillsEarlierOnAWorkerWithManyStreamTasks` and `KeyedStateStoreTest.releasesUnreservedMemoryAtASnapshotOnlyBesideManyTasks`.

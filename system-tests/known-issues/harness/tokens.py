@@ -18,11 +18,9 @@ class TokenIssuer:
         jwks_path.write_text(json.dumps({"keys": [{"kty": "RSA", "kid": "test", "e": "AQAB", "n": encode_base64url(bytes.fromhex(modulus))}]}))
         self.master_options = [f"jwt.jwks-url={jwks_path.as_uri()}", "jwt.issuer=test", "jwt.audience=keelson"]
 
-    def create_token(self, user_name, *role_names, lifetime_seconds=3600, issue_time_seconds=None):
+    def create_token(self, user_name, *role_names, lifetime_seconds=3600):
         claims = {"iss": "test", "aud": "keelson", "sub": user_name, "roles": ["keelson-submitter", *role_names],
                   "exp": int(time.time()) + lifetime_seconds}
-        if issue_time_seconds is not None:
-            claims["iat"] = int(issue_time_seconds)
         payload = ".".join(encode_base64url(json.dumps(part).encode()) for part in ({"alg": "RS256", "kid": "test"}, claims))
         signature = subprocess.check_output(["openssl", "dgst", "-sha256", "-sign", self.key_path], input=payload.encode())
         return f"{payload}.{encode_base64url(signature)}"

@@ -4,6 +4,7 @@ import static dev.keelson.connectors.TestTables.assertFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.keelson.columnar.ColumnValues;
@@ -42,6 +43,7 @@ import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -215,16 +217,7 @@ class KafkaClusterTest {
     } while (ids.size() > 2);
     ids.clear();
 
-    TableDefinition table =
-        Changelog.addColumns(
-            defineTable(PASSWORD).toBuilder()
-                .putOptions("connector", "upsert-kafka")
-                .putOptions("key.format", "raw")
-                .putOptions("value.format", "json")
-                .addAllColumns(TypeCodec.encodeFields(List.of(new Field("k", DataType.VARCHAR))))
-                .addPrimaryKey("k")
-                .build());
-    try (StreamReader reader = openReader(table)) {
+    try (StreamReader reader = openReader(defineChangelogTable())) {
       if (isLossExpected) {
         assertFailure(
             ErrorCode.OFFSET_OUT_OF_RANGE, () -> pollUntil(reader, 3), "expired tombstones");
@@ -233,6 +226,82 @@ class KafkaClusterTest {
         assertThat(ids).containsExactly(2, 3);
       }
     }
+  }
+
+  /**
+   * Known issue L9. Raising the retention after the tombstone's expiry has the effect of a slow
+   * compaction: the tombstone is gone earlier than the setting implies.
+   */
+  @Test
+  void missesTombstoneThatExpiresEarlierThanTheRetentionImplies() throws Exception {
+    createCompactedTopic();
+    configureTopic("delete.retention.ms", "0");
+    sendRecord("a", 0);
+    sendRecord("b", 1);
+    position.setInitialEndOffset(3);
+    try (StreamReader reader = openReader(defineChangelogTable())) {
+      pollUntil(reader, 1);
+      position.mergeFrom(reader.getPositions().get(topic + "-0"));
+    }
+    sendValue("a", null);
+    long endOffset = 3;
+    do {
+      sendRecord("c", 2);
+      endOffset++;
+    } while (hasRecordOfKey("a"));
+    sendRecord("d", 3);
+    position.setInitialEndOffset(endOffset + 1);
+    try (StreamReader reader = openReader(defineChangelogTable())) {
+      assertFailure(
+          ErrorCode.OFFSET_OUT_OF_RANGE, () -> pollUntil(reader, 3), "expired tombstones");
+    }
+
+    configureTopic("delete.retention.ms", "86400000");
+    // A broker applies its metadata in order, so it has the setting once it has a later topic.
+    List.of(first, second).forEach(broker -> broker.createTopic(UUID.randomUUID().toString(), 1));
+    try (StreamReader reader = openReader(defineChangelogTable())) {
+      pollUntil(reader, 3);
+    }
+
+    assertThat(ids).containsOnly(0, 1, 2, 3).containsOnlyOnce(0);
+  }
+
+  private boolean hasRecordOfKey(String key) {
+    Map<String, Object> configuration = Map.of("bootstrap.servers", first.getBootstrapServers());
+    try (KafkaConsumer<String, String> consumer =
+        new KafkaConsumer<>(configuration, new StringDeserializer(), new StringDeserializer())) {
+      TopicPartition partition = new TopicPartition(topic, 0);
+      consumer.assign(List.of(partition));
+      consumer.seekToBeginning(List.of(partition));
+      long endOffset = Iterables.getOnlyElement(consumer.endOffsets(List.of(partition)).values());
+      while (consumer.position(partition) < endOffset) {
+        if (Iterables.any(
+            consumer.poll(Duration.ofMillis(100)), record -> key.equals(record.key()))) {
+          return true;
+        }
+      }
+      return false;
+    }
+  }
+
+  private TableDefinition defineChangelogTable() {
+    return Changelog.addColumns(
+        defineTable(PASSWORD).toBuilder()
+            .putOptions("connector", "upsert-kafka")
+            .putOptions("key.format", "raw")
+            .putOptions("value.format", "json")
+            .addAllColumns(TypeCodec.encodeFields(List.of(new Field("k", DataType.VARCHAR))))
+            .addPrimaryKey("k")
+            .build());
+  }
+
+  private void configureTopic(String key, String value) throws Exception {
+    AlterConfigOp change = new AlterConfigOp(new ConfigEntry(key, value), AlterConfigOp.OpType.SET);
+    admin
+        .incrementalAlterConfigs(
+            Map.of(new ConfigResource(ConfigResource.Type.TOPIC, topic), List.of(change)))
+        .all()
+        .get();
   }
 
   @Test
@@ -309,13 +378,7 @@ class KafkaClusterTest {
 
       assertThat(ids).containsExactly(0);
       assertThat(reader.pollStatus().waitCause().orElseThrow()).contains("in-sync replicas");
-      AlterConfigOp change =
-          new AlterConfigOp(new ConfigEntry("min.insync.replicas", "1"), AlterConfigOp.OpType.SET);
-      admin
-          .incrementalAlterConfigs(
-              Map.of(new ConfigResource(ConfigResource.Type.TOPIC, topic), List.of(change)))
-          .all()
-          .get();
+      configureTopic("min.insync.replicas", "1");
       sendRecord("key", 2);
       waitForState(reader, PartitionState.CAUGHT_UP);
     } finally {
@@ -405,10 +468,14 @@ class KafkaClusterTest {
   }
 
   private void sendRecord(String key, int id) throws Exception {
+    sendValue(key, "{\"id\":" + id + "}");
+  }
+
+  private void sendValue(String key, @Nullable String value) throws Exception {
     Map<String, Object> configuration = Map.of("bootstrap.servers", first.getBootstrapServers());
     try (KafkaProducer<String, String> producer =
         new KafkaProducer<>(configuration, new StringSerializer(), new StringSerializer())) {
-      producer.send(new ProducerRecord<>(topic, key, "{\"id\":" + id + "}")).get();
+      producer.send(new ProducerRecord<>(topic, key, value)).get();
     }
   }
 }

@@ -142,6 +142,21 @@ class ResultReaderTest {
         .isLessThan(2 << 20);
   }
 
+  /** Asserts the known issue clients-5, with a block of the size that earlier releases wrote. */
+  @Test
+  void decodesDictionaryOfEarlierReleaseBeyondTheHeapLimit() throws IOException {
+    int heapMebibytes = 16;
+    Column column = ColumnValues.createConstant(DataType.VARCHAR, "x".repeat(40_000), 512);
+    byte[] file = ResultFile.encode(List.of(new RowBatch(512, column)));
+    assertThat(ResultFile.decode(file).getFirst().getRetainedBytes())
+        .isGreaterThan(heapMebibytes << 20);
+
+    ResultReader.EncodedPage page =
+        createReader(heapMebibytes, file).readPage(JOB, 0, TEXT_COLUMN, createJsonRequest("0-0"));
+
+    assertThat(ApiJson.decode(page.content().toByteArray(), ResultPage.class).rows()).isNotEmpty();
+  }
+
   @Test
   void delaysReadUntilEarlierPageIsSent() throws Exception {
     ResultReader reader = createReader(64, encodeText(1, 10));

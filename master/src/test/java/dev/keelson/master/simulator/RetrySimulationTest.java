@@ -262,6 +262,25 @@ class RetrySimulationTest {
     cluster.waitForSuccess(job);
   }
 
+  /** Asserts the known issue restarts-1. The task moves between the two kills of each round. */
+  @Test
+  void failsHealthyTaskIfBothWorkersAreKilledInSequenceTwice() {
+    SimulatedCluster cluster = new SimulatedCluster(SEED, 2, 1, 1);
+    SimulatedJob job = cluster.submitJob(JobShape.createChain(1, 1, 20_000));
+    for (int roundCount = 0; roundCount < 2; roundCount++) {
+      SimulatedHost busyHost = findBusyHost(cluster);
+      cluster.advanceTime(1_000);
+      cluster.crashWorker(busyHost);
+      cluster.advanceTime(500);
+      cluster.crashWorker(cluster.hosts.get(1 - cluster.hosts.indexOf(busyHost)));
+      cluster.hosts.forEach(cluster::startWorker);
+    }
+
+    cluster.waitUntil(job::hasEnded);
+
+    assertThat(job.failure.getCode()).isEqualTo("WORKER_CRASHED");
+  }
+
   @Test
   void movesAnIsolatedTaskAwayFromARunawayTask() {
     for (int slowIndex = 1; slowIndex < 4; slowIndex++) {
