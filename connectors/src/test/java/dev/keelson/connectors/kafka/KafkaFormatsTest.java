@@ -404,7 +404,7 @@ class KafkaFormatsTest {
     assertThat(errors).singleElement().asString().startsWith("2: ").contains("TRUNCATE");
   }
 
-  /** A position lists 256 keys, and has a filter of the earlier ones. */
+  /** A position lists 256 keys with their unchanged columns, and the earlier ones without. */
   @ParameterizedTest
   @CsvSource({
     "new, 0, true",
@@ -494,7 +494,21 @@ class KafkaFormatsTest {
   }
 
   @Test
-  void rejectsOmittedValueOfEvictedKeyAfterItsCompleteChangeIsEvicted() {
+  void acceptsOmittedValuesOfManyRejectedRowsAfterTheirCompleteChanges() {
+    TableDefinition table = defineDebeziumTable();
+    IntStream.range(0, 1000).forEach(key -> sendUpdate(key, "x", "new"));
+    Map<String, ByteString> positions = readRecords(table, getStartPositions(table), 1000);
+    IntStream.range(1, 1000).forEach(key -> sendUpdate(key, Integer.toString(key), "newer"));
+    positions = readRecords(table, positions, 999);
+    IntStream.range(0, 1000).forEach(key -> sendUpdate(key, Integer.toString(key), PLACEHOLDER));
+
+    assertThat(readRecords(table, positions, 1000).values())
+        .allSatisfy(position -> assertThat(position.size()).isLessThan(200));
+    assertThat(errors).map(error -> error.split(":", 2)[0]).containsExactly("1999");
+  }
+
+  @Test
+  void rejectsOmittedValueOfEvictedKeyUntilItsCompleteChange() {
     TableDefinition table = defineDebeziumTable();
     IntStream.range(0, 600).forEach(key -> sendUpdate(key, "x", "new"));
     IntStream.range(0, 257).forEach(key -> sendUpdate(key, Integer.toString(key), "newer"));
@@ -504,10 +518,11 @@ class KafkaFormatsTest {
     sendUpdate(1, "x", "newest");
     sendUpdate(1, "1", PLACEHOLDER);
     IntStream.range(600, 900).forEach(key -> sendUpdate(key, Integer.toString(key), PLACEHOLDER));
+    sendUpdate(257, "257", PLACEHOLDER);
 
-    assertThat(readRecords(table, positions, 304).values())
+    assertThat(readRecords(table, positions, 305).values())
         .allSatisfy(position -> assertThat(position.size()).isLessThan(16 << 10));
-    assertThat(errors).map(error -> error.split(":", 2)[0]).containsExactly("857", "859", "860");
+    assertThat(errors).map(error -> error.split(":", 2)[0]).containsExactly("859", "860", "1161");
   }
 
   @ParameterizedTest

@@ -58,11 +58,14 @@ final class OutdatedRows {
   /** By row hash, oldest first: the columns that all rejected changes have left unchanged. */
   private final SequencedMap<Long, Set<String>> unchangedColumns = new LinkedHashMap<>();
 
-  /** The row hashes that were evicted from {@link #unchangedColumns}. Null before the first. */
-  private @Nullable BloomFilter<Long> evictedKeyHashes;
+  /** The row hashes that were evicted from {@link #unchangedColumns}, oldest first. */
+  private final SequencedSet<Long> evictedKeyHashes = new LinkedHashSet<>();
+
+  /** The row hashes that were evicted from {@link #evictedKeyHashes}. Null before the first. */
+  private @Nullable BloomFilter<Long> evictedKeyFilter;
 
   /**
-   * Rows that are up to date, although {@link #evictedKeyHashes} or an entry for all rows of their
+   * Rows that are up to date, although {@link #evictedKeyFilter} or a hash for all rows of their
    * record key matches them. The least recently changed is first.
    */
   private final SequencedSet<RowKey> completeRows = new LinkedHashSet<>();
@@ -70,15 +73,17 @@ final class OutdatedRows {
   OutdatedRows(KafkaRange position) {
     if (!position.getEvictedKeyFilter().isEmpty()) {
       try {
-        evictedKeyHashes =
+        evictedKeyFilter =
             BloomFilter.readFrom(position.getEvictedKeyFilter().newInput(), Funnels.longFunnel());
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
     }
     for (KafkaRejectedChange change : position.getRejectedChangesList()) {
-      addRejection(RowKey.decodeKey(change), new TreeSet<>(change.getUnchangedColumnsList()));
+      unchangedColumns.put(
+          RowKey.decodeKey(change).getRowHash(), new TreeSet<>(change.getUnchangedColumnsList()));
     }
+    evictedKeyHashes.addAll(position.getEvictedKeyHashesList());
     position.getCompleteRowsList().forEach(row -> completeRows.add(RowKey.decodeKey(row)));
   }
 
@@ -86,11 +91,12 @@ final class OutdatedRows {
     unchangedColumns.forEach(
         (hash, names) ->
             position.addRejectedChangesBuilder().setKeyHash(hash).addAllUnchangedColumns(names));
+    position.addAllEvictedKeyHashes(evictedKeyHashes);
     completeRows.forEach(key -> position.addCompleteRows(key.encodeKey()));
-    if (evictedKeyHashes != null) {
+    if (evictedKeyFilter != null) {
       ByteString.Output output = ByteString.newOutput();
       try {
-        evictedKeyHashes.writeTo(output);
+        evictedKeyFilter.writeTo(output);
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
@@ -99,7 +105,7 @@ final class OutdatedRows {
   }
 
   boolean isEmpty() {
-    return unchangedColumns.isEmpty() && evictedKeyHashes == null;
+    return unchangedColumns.isEmpty() && evictedKeyHashes.isEmpty() && evictedKeyFilter == null;
   }
 
   /** Returns false if no rejected change applies to the row. */
@@ -110,9 +116,12 @@ final class OutdatedRows {
   }
 
   private boolean mayHaveEvictedKey(RowKey key) {
-    return evictedKeyHashes != null
-        && (evictedKeyHashes.mightContain(key.getRowHash())
-            || evictedKeyHashes.mightContain(key.keyHash()));
+    return mayHaveEvictedHash(key.getRowHash()) || mayHaveEvictedHash(key.keyHash());
+  }
+
+  private boolean mayHaveEvictedHash(long hash) {
+    return evictedKeyHashes.contains(hash)
+        || (evictedKeyFilter != null && evictedKeyFilter.mightContain(hash));
   }
 
   /** Returns those of {@code columnNames} that a rejected change of the row may have set. */
@@ -130,14 +139,18 @@ final class OutdatedRows {
             unchangedColumns.getOrDefault(key.keyHash(), columnNames)));
   }
 
-  void addRejection(RowKey key, Set<String> unchanged) {
+  /** The evicted hashes beyond {@code maxEvictedHashCount} move to the Bloom filter. */
+  void addRejection(RowKey key, Set<String> unchanged, int maxEvictedHashCount) {
     completeRows.removeIf(row -> mayBeSameRow(row, key));
     unchangedColumns.merge(
         key.getRowHash(),
         unchanged,
         (earlier, later) -> new TreeSet<>(Sets.intersection(earlier, later)));
     if (unchangedColumns.size() > MAX_KEY_COUNT) {
-      evictOldestKey();
+      evictedKeyHashes.add(requireNonNull(unchangedColumns.pollFirstEntry()).getKey());
+    }
+    while (evictedKeyHashes.size() > maxEvictedHashCount) {
+      addHashToFilter(evictedKeyHashes.removeFirst());
     }
   }
 
@@ -147,18 +160,18 @@ final class OutdatedRows {
         || first.keyHash() == second.getRowHash();
   }
 
-  private void evictOldestKey() {
-    long rowHash = requireNonNull(unchangedColumns.pollFirstEntry()).getKey();
-    if (evictedKeyHashes == null) {
-      evictedKeyHashes =
+  private void addHashToFilter(long rowHash) {
+    if (evictedKeyFilter == null) {
+      evictedKeyFilter =
           BloomFilter.create(Funnels.longFunnel(), FILTER_KEY_COUNT, FILTER_FALSE_POSITIVE_RATE);
     }
-    evictedKeyHashes.put(rowHash);
+    evictedKeyFilter.put(rowHash);
   }
 
   /** Records a change that has a value for each outdated column of its row, or deletes the row. */
   void addCompleteChange(RowKey key) {
     unchangedColumns.remove(key.getRowHash());
+    evictedKeyHashes.remove(key.getRowHash());
     if (mayHaveRow(key)) {
       completeRows.addLast(key);
       if (completeRows.size() > MAX_KEY_COUNT) {

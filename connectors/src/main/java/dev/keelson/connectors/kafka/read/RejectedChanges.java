@@ -15,26 +15,40 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.IntSupplier;
 
 /**
  * The keys of a Debezium topic whose last change has become a dead letter. Their rows may lack a
  * new value, so a later change must not take an omitted value from them.
  */
 final class RejectedChanges {
+  /** The partitions share this limit equally, so it adds at most 512 KiB to a checkpoint. */
+  private static final int MAX_EVICTED_HASH_COUNT_PER_TOPIC = 1 << 16;
+
   private final List<String> columnNames;
 
   /** The columns of the primary key, under their names in a record. */
   private final List<String> primaryKeyNames;
 
   private final Map<Integer, OutdatedRows> rowsByPartition = new HashMap<>();
+  private IntSupplier topicPartitionCount = () -> 1;
 
   RejectedChanges(List<String> columnNames, List<String> primaryKeyNames) {
     this.columnNames = columnNames;
     this.primaryKeyNames = primaryKeyNames;
   }
 
+  void setTopicPartitionCount(IntSupplier supplier) {
+    topicPartitionCount = supplier;
+  }
+
   void addRejection(RawRecord record) {
-    getRows(record.partition).addRejection(parseRowKey(record), listOmittedColumns(record));
+    OutdatedRows rows = getRows(record.partition);
+    int partitionCount = Math.max(topicPartitionCount.getAsInt(), rowsByPartition.size());
+    rows.addRejection(
+        parseRowKey(record),
+        listOmittedColumns(record),
+        MAX_EVICTED_HASH_COUNT_PER_TOPIC / partitionCount);
   }
 
   /** Returns why a valid change must be rejected too, or else records that it replaces the row. */

@@ -91,6 +91,9 @@ public final class TopicReader implements AutoCloseable {
     this.tombstoneRetention =
         Suppliers.memoizeWithExpiration(table::readTombstoneRetention, Duration.ofMinutes(1));
     this.fetcher = new PartitionFetcher(table, options.discoveryInterval(), this::handleLoss);
+    decoder
+        .getRejectedChanges()
+        .ifPresent(changes -> changes.setTopicPartitionCount(fetcher::getTopicPartitionCount));
   }
 
   /** As a mere dead letter, a TRUNCATE would leave all deleted rows in the result. */
