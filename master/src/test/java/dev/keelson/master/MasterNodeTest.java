@@ -59,6 +59,7 @@ class MasterNodeTest {
           "3",
           "groups.night.guaranteed-percent",
           "50");
+  private static final String REQUEST_BODY_FORMAT = "{\"requestId\": \"a\", \"script\": \"%s\"}";
 
   @TempDir Path directory;
   private final RaftMember member =
@@ -143,29 +144,48 @@ class MasterNodeTest {
 
   @Test
   void attemptWhoseClientDisconnectsDoesNotFenceARetryWithoutAGeneration() throws Exception {
-    String bodyFormat = "{\"requestId\": \"a\", \"script\": \"%s\"}";
     try (ServerSocket database = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      String body =
-          bodyFormat.formatted(
-              "CREATE TABLE t (n INT) WITH ('connector' = 'jdbc', 'url' = 'jdbc:postgresql://127.0.0.1:%d/d', 'table-name' = 't'); SELECT n FROM t"
-                  .formatted(database.getLocalPort()));
-      Socket connection = new Socket(InetAddress.getLoopbackAddress(), node.getRestPort());
-      connection
-          .getOutputStream()
-          .write(
-              "POST /api/v1/jobs HTTP/1.1\r\nHost: 127.0.0.1\r\nAuthorization: Bearer node-token\r\nContent-Length: %d\r\n\r\n%s"
-                  .formatted(body.length(), body)
-                  .getBytes(UTF_8));
-
-      // The planner waits for this connection's response.
+      Socket connection = sendDatabaseQuery(database);
       try (Socket _ = database.accept()) {
         connection.close();
 
-        HttpResponse<String> retry =
-            sendRequest("/api/v1/jobs", "node-token", bodyFormat.formatted("SELECT 1"));
-        assertThat(retry.statusCode()).as(retry.body()).isEqualTo(200);
+        assertRetryOfDatabaseQuerySucceeds();
       }
     }
+  }
+
+  @Test
+  void stopOfLeaderDuringPlanningDoesNotFenceARetryWithoutAGeneration() throws Exception {
+    try (ServerSocket database = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+        Socket _ = sendDatabaseQuery(database);
+        Socket _ = database.accept()) {
+      stopMaster();
+      startMaster();
+
+      assertRetryOfDatabaseQuerySucceeds();
+    }
+  }
+
+  /** Returns the client's connection. The planner waits for a response from {@code database}. */
+  private Socket sendDatabaseQuery(ServerSocket database) throws IOException {
+    String body =
+        REQUEST_BODY_FORMAT.formatted(
+            "CREATE TABLE t (n INT) WITH ('connector' = 'jdbc', 'url' = 'jdbc:postgresql://127.0.0.1:%d/d', 'table-name' = 't'); SELECT n FROM t"
+                .formatted(database.getLocalPort()));
+    Socket connection = new Socket(InetAddress.getLoopbackAddress(), node.getRestPort());
+    connection
+        .getOutputStream()
+        .write(
+            "POST /api/v1/jobs HTTP/1.1\r\nHost: 127.0.0.1\r\nAuthorization: Bearer node-token\r\nContent-Length: %d\r\n\r\n%s"
+                .formatted(body.length(), body)
+                .getBytes(UTF_8));
+    return connection;
+  }
+
+  private void assertRetryOfDatabaseQuerySucceeds() throws Exception {
+    HttpResponse<String> retry =
+        sendRequest("/api/v1/jobs", "node-token", REQUEST_BODY_FORMAT.formatted("SELECT 1"));
+    assertThat(retry.statusCode()).as(retry.body()).isEqualTo(200);
   }
 
   @Test

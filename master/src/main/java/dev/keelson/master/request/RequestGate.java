@@ -130,8 +130,7 @@ public final class RequestGate {
             Reason.OUTCOME_UNKNOWN,
             "Repeat the request with the same id. This attempt has failed: " + e.getMessage());
       }
-      // A sink that has seen a later epoch refuses this leader, and the client tries the next one.
-      if (!(e instanceof KeelsonException known && known.getErrorCode() == ErrorCode.STALE_EPOCH)) {
+      if (isRefusal(e)) {
         logAnswer(LogRecord.newBuilder().setRefusedRequestId(requestId));
       }
       throw e;
@@ -143,6 +142,16 @@ public final class RequestGate {
                     .setRefusedRequestId(requestId)
                     .setAliasedJobId(job.getJobId())));
     return earlierJob.or(() -> findJob(requestId)).orElseThrow();
+  }
+
+  /** Returns false if the response to {@code failure} tells the client to repeat its request id. */
+  private static boolean isRefusal(Throwable failure) {
+    return switch (failure) {
+      // A sink that has seen a later epoch refuses this leader, and the client tries the next one.
+      case KeelsonException known -> known.getErrorCode() != ErrorCode.STALE_EPOCH;
+      case RequestRefusedException refusal -> refusal.getReason() != Reason.OUTCOME_UNKNOWN;
+      default -> true;
+    };
   }
 
   private static void checkAliasCount(JobRecord job) {
