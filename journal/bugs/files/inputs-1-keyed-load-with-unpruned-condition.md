@@ -14,8 +14,8 @@ Two simpler rules were rejected. Failing a load without rows refuses a legitimat
 
 A file of 0 bytes no longer counts as uploaded, like a directory without files. A JSON record that is not UTF-8 fails the job as a CSV record does.
 
-**Open.** A partial upload under its final name looks like a complete file. The job does not check a value that depends on an inner join of further tables, because a second consumer would fix that join's order, possibly as a cross product. Nor does it check a join of rows, which may rightly have no match (selections-1), the optional side of an outer join, a recursive script, or more than 10,000 values.
+**Open.** A partial upload under its final name looks like a complete file. The job does not check a value that depends on an inner join of further tables, because a second consumer would fix that join's order, possibly as a cross product. Nor does it check a join or an anti join, whose check refused ordinary loads and was withdrawn (selections-1 to selections-3), the optional side of an outer join, a recursive script, or more than 10,000 values.
 
-**Cost.** A keyed load passes over its listing once more, and evaluates its conditions until a file matches. With an assertion, it also aggregates the join keys of the other input, which gets a second consumer. A load whose empty file or lack of new files is expected needs `scan.on-missing-files`.
+**Cost.** A keyed load passes over its listing once more, and evaluates its conditions until a file matches. With an assertion, it also aggregates the values of the subquery, which gets a second consumer. A load whose empty file or lack of new files is expected needs `scan.on-missing-files`.
 
 **Test.** `FileLoadTest.refusesKeyedLoadUntilAFileSatisfiesItsCondition`, `runsKeyedLoadWhoseConditionDependsOnRows`, `refusesKeyedLoadOfPatternBesideUnfinishedDownload`, `failsKeyedLoadUntilAFileSatisfiesAConditionAboveAnotherOperator`, `runsKeyedLoadWhoseJoinMissesNoUpload`, `refusesKeyedLoadWhoseFilesAreAllEmpty` and `failsInsteadOfDeadLetteringJsonThatMayHaveAnotherEncoding`. `runsKeyedLoadBeforeUploadOfPartitionThatTwoJoinsSelect` and `runsKeyedLoadBeforeUploadOfPartitionThatAJoinOfRowsSelects` show open parts.

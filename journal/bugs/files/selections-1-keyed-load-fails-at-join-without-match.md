@@ -6,8 +6,10 @@
 
 **Cause.** Since the fix of inputs-1, `RuntimeSelection` took each join on a partition column as a selection of uploads.
 
-**Fix.** It checks only a scalar subquery, or a list of files. A list has no condition on the scan's data columns, has no output other than its keys, and applies to files that no other condition has selected. The other joins return to inputs-1.
+**Fix.** It checks only a scalar subquery, and a semi join on equalities with partition and metadata columns that no other condition has restricted. The other joins return to inputs-1.
 
-**Open.** A join with a list of holidays on another day has the plan and the data of a join with a control table before the upload. The same holds for an anti join with a calendar, and one with the loaded file names. Such a load fails, because the other choice is a silent loss.
+A first attempt kept each join whose other input has no output except its keys. But a join with holidays on another day has the plan and the data of a join with a control table before the upload. The same holds for an anti join with a calendar, and one with the loaded file names.
+
+**Open.** `day IN (SELECT day FROM holidays)` still fails on another day, because `IN` is the usual way to name uploads.
 
 **Test.** `FileLoadTest.runsKeyedLoadWhoseJoinOfRowsHasNoMatch`. The remainder: `failsKeyedLoadWhoseListOfPartitionsRightlySelectsNoFile`.

@@ -6,6 +6,6 @@
 
 **Cause.** The check compared each partition with each distinct key, without the conditions on data columns that shrink the job's own join.
 
-**Fix.** That of selections-1: a join of rows has no check, and the load takes 0.3 s. A list of ranges is still compared with each partition.
+**Fix.** That of selections-1: a range join has no check, and the load takes 0.3 s.
 
 **Test.** `FileLoadTest.runsKeyedLoadWhoseJoinOfRowsHasNoMatch` shows that these joins have no check.

@@ -123,10 +123,8 @@ record RuntimeSelection(
           .ifPresentOrElse(conjuncts::add, () -> omittedConjuncts.add(conjunct));
     }
     RuntimeSelection result = withRows(rows, ownValues, phase);
-    boolean isScalar =
-        RuntimeSelections.isSingleRow(other)
-            || (join.getType() == JoinNode.Type.SINGLE && Joins.listConjuncts(node).isEmpty());
-    if (!isScalar && !(omittedConjuncts.isEmpty() && isListOfFiles(node, other, otherOffset))) {
+    if (!RuntimeSelections.isSingleRow(other)
+        && !(omittedConjuncts.isEmpty() && isListOfFiles(node, inputIndex))) {
       return result.mapColumns(join.getOutputColumnsCount(), join::getOutputColumns);
     }
     if (!Joins.emitsUnmatchedRows(join.getType(), inputIndex)) {
@@ -134,25 +132,24 @@ record RuntimeSelection(
       if (!conjuncts.isEmpty()) {
         result = result.selectMatches(other, conjuncts);
       }
-    } else if (omittedConjuncts.isEmpty() && !values.isEmpty()) {
-      result =
-          join.getType() == JoinNode.Type.ANTI
-              ? result.selectUnmatched(other, conjuncts)
-              : withRows(rows, joinedValues, phase).appendMatches(other, conjuncts);
+    } else if (omittedConjuncts.isEmpty()
+        && !values.isEmpty()
+        && join.getType() != JoinNode.Type.ANTI) {
+      result = withRows(rows, joinedValues, phase).appendMatches(other, conjuncts);
     }
     return result.mapColumns(join.getOutputColumnsCount(), join::getOutputColumns);
   }
 
   /**
-   * Returns whether {@code other}, the input of {@code join} from column {@code offset} on, only
-   * names files that no condition has selected yet. Any other join may rightly have no match.
+   * Returns whether {@code join} is an IN subquery on files that no condition has selected yet. Any
+   * other join may rightly have no match, and the check of a range would be a nested loop.
    */
-  private boolean isListOfFiles(LogicalNode join, LogicalNode other, int offset) {
-    BitSet keyColumns = Expressions.findColumns(Joins.listConjuncts(join));
+  private boolean isListOfFiles(LogicalNode join, int inputIndex) {
     return rows.equals(files.getNode())
-        && join.getOperator().getJoin().getOutputColumnsList().stream()
-            .filter(column -> column >= offset && column < offset + other.getColumnCount())
-            .allMatch(keyColumns::get);
+        && join.getOperator().getJoin().getType() == JoinNode.Type.SEMI
+        && inputIndex == 0
+        && Joins.listConjuncts(join).stream()
+            .allMatch(conjunct -> Expressions.isCall(conjunct, BuiltInScalar.EQUAL));
   }
 
   /** {@code conjuncts} read the columns of {@code rows}, and then those of {@code other}. */
@@ -177,12 +174,6 @@ record RuntimeSelection(
             conjuncts.stream().map(term -> Expressions.remapColumns(term, mapping)).toList());
     return new RuntimeSelection(
         files, matches, values, fileColumns, addSelector(keys.get()), Phase.CHECKED);
-  }
-
-  private RuntimeSelection selectUnmatched(LogicalNode other, List<Expression> conjuncts) {
-    return conjuncts.stream().anyMatch(this::dependsOnFile)
-        ? withRows(createJoin(JoinNode.Type.ANTI, other, conjuncts), values, Phase.CHECKED)
-        : this;
   }
 
   /** A later condition may compare the files with the appended columns of {@code other}. */

@@ -59,10 +59,16 @@ public final class RuntimeSelections {
   }
 
   static boolean isSingleRow(LogicalNode node) {
-    return node.getOperator().hasProject()
-        ? isSingleRow(node.getInput(0))
-        : node.getOperator().hasAggregate()
-            && node.getOperator().getAggregate().getKeyColumnsCount() == 0;
+    return switch (node.getKind()) {
+      case PROJECT -> isSingleRow(node.getInput(0));
+      case AGGREGATE -> node.getOperator().getAggregate().getKeyColumnsCount() == 0;
+      case VALUES ->
+          node.getOperator().getValues().getRowsCount() == 1 && node.getColumnCount() == 0;
+      case JOIN ->
+          node.getOperator().getJoin().getType() == JoinNode.Type.SINGLE
+              && isSingleRow(node.getInput(0));
+      default -> false;
+    };
   }
 
   private static LogicalNode createTest(List<RuntimeSelection> selections) {

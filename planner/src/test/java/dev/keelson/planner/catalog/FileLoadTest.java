@@ -331,17 +331,12 @@ class FileLoadTest {
         "SELECT n FROM t WHERE EXISTS (SELECT 1 FROM control c WHERE c.day = t.day)",
         "SELECT n FROM t WHERE day = (SELECT MAX(day) FROM control WHERE id = 7) AND n > 0",
         "SELECT n FROM t WHERE file_name LIKE (SELECT CAST(day AS VARCHAR) || '%' FROM control)",
-        "SELECT n FROM t WHERE file_name NOT IN (SELECT loaded FROM control)",
-        "SELECT n FROM t WHERE NOT EXISTS (SELECT 1 FROM control WHERE loaded = file_name)",
-        "SELECT n FROM t LEFT JOIN control ON loaded = file_name WHERE loaded IS NULL",
-        "SELECT n FROM t JOIN control USING (day)",
-        "SELECT n FROM control c JOIN t ON t.day BETWEEN c.day AND c.day + INTERVAL '1' DAY",
-        "SELECT n FROM t JOIN control USING (day) ORDER BY n",
-        "SELECT n FROM t JOIN control USING (day) ORDER BY n LIMIT 1",
-        "SELECT MAX(n) FROM t JOIN control USING (day)",
+        "SELECT n FROM t WHERE day IN (SELECT day FROM control) ORDER BY n",
+        "SELECT n FROM t WHERE day IN (SELECT day FROM control) ORDER BY n LIMIT 1",
+        "SELECT MAX(n) FROM t WHERE day IN (SELECT day FROM control)",
         "SELECT n FROM (SELECT n, day, ROW_NUMBER() OVER (PARTITION BY n ORDER BY day DESC) AS r FROM t) WHERE r = 1 AND day = DATE '2027-02-04'",
-        "SELECT n FROM (SELECT day, MAX(n) AS n FROM t GROUP BY day) JOIN control USING (day)",
-        "WITH v AS (SELECT n FROM t JOIN control USING (day)) SELECT n FROM v WHERE n > 0 UNION ALL SELECT n FROM v WHERE n < 0"
+        "SELECT n FROM (SELECT day, MAX(n) AS n FROM t GROUP BY day) WHERE day IN (SELECT day FROM control)",
+        "WITH v AS (SELECT n FROM t WHERE day IN (SELECT day FROM control)) SELECT n FROM v WHERE n > 0 UNION ALL SELECT n FROM v WHERE n < 0"
       })
   void failsKeyedLoadUntilAFileSatisfiesAConditionAboveAnotherOperator(String query)
       throws IOException {
@@ -501,6 +496,9 @@ class FileLoadTest {
       strings = {
         "SELECT n FROM t JOIN control c ON c.day = t.day AND n = id",
         "SELECT id FROM control c JOIN t ON c.day = t.day",
+        "SELECT n FROM t JOIN (VALUES (DATE '2027-01-01')) holidays (day) ON t.day = holidays.day",
+        "SELECT n FROM t LEFT JOIN (VALUES (DATE '2027-01-03')) c (day) ON t.day = c.day WHERE c.day IS NULL",
+        "SELECT n FROM t WHERE EXISTS (SELECT 1 FROM control c WHERE t.day BETWEEN c.day AND c.day + INTERVAL '1' DAY)",
         "SELECT id FROM control WHERE day IN (SELECT day FROM t)",
         "SELECT n FROM t WHERE EXISTS (SELECT 1 FROM control c WHERE c.day = t.day AND n = id)",
         "SELECT n + total FROM t JOIN (SELECT day, SUM(id) AS total FROM control GROUP BY day) USING (day)",
@@ -521,11 +519,16 @@ class FileLoadTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
+        "SELECT n FROM t WHERE file_name NOT IN (SELECT loaded FROM control)",
+        "SELECT n FROM t WHERE NOT EXISTS (SELECT 1 FROM control WHERE loaded = file_name)",
+        "SELECT n FROM t LEFT JOIN control ON loaded = file_name WHERE loaded IS NULL",
+        "SELECT n FROM t JOIN control USING (day)",
+        "SELECT n FROM control c JOIN t ON t.day BETWEEN c.day AND c.day + INTERVAL '1' DAY",
         "SELECT n FROM control c JOIN t ON c.day = t.day AND n = id",
         "SELECT n FROM control a, control b, t WHERE a.id = n AND b.day = t.day"
       })
   void runsKeyedLoadBeforeUploadOfPartitionThatAJoinOfRowsSelects(String query) throws IOException {
-    writeFile("in/day=2027-01-03/a.csv", "6");
+    writeFile("in/day=2027-01-03/2027-01-03.csv", "6");
 
     runScript(declareKeyedLoad("DATE") + declareControlTable() + "INSERT INTO o " + query);
 
@@ -533,15 +536,14 @@ class FileLoadTest {
   }
 
   /** The expected failure of the known issue selections-1. The load should succeed. */
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "JOIN (VALUES (DATE '2027-01-01')) holidays (day) ON t.day = holidays.day",
-        "LEFT JOIN (VALUES (DATE '2027-01-03')) c (day) ON t.day = c.day WHERE c.day IS NULL"
-      })
-  void failsKeyedLoadWhoseListOfPartitionsRightlySelectsNoFile(String join) throws IOException {
+  @Test
+  void failsKeyedLoadWhoseListOfPartitionsRightlySelectsNoFile() throws IOException {
     writeFile("in/day=2027-01-03/a.csv", "6");
-    String script = declareKeyedLoad("DATE") + "INSERT INTO o SELECT n FROM t " + join;
+    writeFile("holidays/a.csv", "2027-01-01");
+    String script =
+        declareKeyedLoad("DATE")
+            + declareTable("holidays (day DATE)", "holidays", "'csv'")
+            + "INSERT INTO o SELECT n FROM t WHERE day IN (SELECT day FROM holidays)";
 
     assertThatThrownBy(() -> runScript(script)).hasMessageContaining("no data file");
   }
