@@ -16,10 +16,11 @@ public final class PreviousLeaderCheck implements DeploymentCheck {
     // That leader has checked the changes of its own and earlier releases.
     List<MeaningChange> changes =
         MixedReleases.listChanges(
-            JobPlan.newBuilder()
-                .setSettings(deployment.getSettings())
-                .setStream(deployment.getPlan())
-                .build(),
+            ResumeMarker.removeMarker(
+                JobPlan.newBuilder()
+                    .setSettings(deployment.getSettings())
+                    .setStream(deployment.getPlan())
+                    .build()),
             deployment.getCheckpoint());
     if (!changes.isEmpty()) {
       throw new KeelsonException(

@@ -286,6 +286,18 @@ final class MeaningChangesTest {
     assertThatNoException().isThrownBy(() -> deployStoredPlan(plan, List.of("round-ties")));
   }
 
+  @Test
+  void workerRefusesJobWithKeptChangeAndResumeMarker() {
+    JobPlan plan =
+        planQuery(
+            "SELECT COUNT(*), year(parse_datetime(z, 'yy')) * pi() FROM events GROUP BY 2",
+            Map.of("sql.dialect", "trino"));
+
+    assertThatThrownBy(() -> deployStoredPlan(plan, List.of("trino-two-digit-years")))
+        .isInstanceOf(KeelsonException.class)
+        .hasMessageContaining("accept-changes=trino-decimal-casts,trino-two-digit-years");
+  }
+
   private static void deployStoredPlan(JobPlan plan, List<String> suppressedIds) {
     JobPlan storedPlan = MixedReleases.markStoredPlan(plan, suppressedIds, 6);
     DeploymentCheck.verifyDeployment(
