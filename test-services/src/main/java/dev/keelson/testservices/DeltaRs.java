@@ -41,6 +41,11 @@ public final class DeltaRs {
     callFunction("delete_rows", table, predicate);
   }
 
+  /** Adds a CHECK constraint with {@code predicate} as its condition. */
+  public static void addConstraint(Path table, String name, String predicate) {
+    callFunction("add_constraint", table, name, predicate);
+  }
+
   public static void createCheckpoint(Path table) {
     callFunction("create_checkpoint", table);
   }

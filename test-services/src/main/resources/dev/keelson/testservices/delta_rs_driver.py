@@ -32,12 +32,16 @@ def delete_rows(path: str, predicate: str) -> None:
     DeltaTable(path).delete(predicate)
 
 
+def add_constraint(path: str, name: str, predicate: str) -> None:
+    DeltaTable(path).alter.add_constraint({name: predicate})
+
+
 def create_checkpoint(path: str) -> None:
     DeltaTable(path).create_checkpoint()
 
 
 FUNCTIONS_BY_NAME: dict[str, Callable[..., Rows | None]] = {
-    function.__name__: function for function in (run_query, write_rows, delete_rows, create_checkpoint)
+    function.__name__: function for function in (run_query, write_rows, delete_rows, add_constraint, create_checkpoint)
 }
 
 

@@ -378,10 +378,14 @@ final class StreamAdmission {
     }
   }
 
+  /**
+   * Also removes the write format and the row checks, which do not affect how staged rows are
+   * decoded. A committer verifies those rows against the table's current format and the new checks.
+   */
   private static SinkDefinition removeOptions(SinkDefinition sink) {
     return SinkDefinition.newBuilder()
         .setMode(sink.getMode())
-        .setTable(sink.getTable().toBuilder().clearOptions())
+        .setTable(sink.getTable().toBuilder().clearOptions().clearWriteFormat().clearRowChecks())
         .build();
   }
 

@@ -1,8 +1,11 @@
 package dev.keelson.systemtests.stream;
 
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keelson.api.client.SubmitJobRequest;
+import dev.keelson.testservices.DeltaRs;
 import dev.keelson.testservices.PostgresServer;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -10,6 +13,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -197,6 +201,69 @@ class ResumedColumnsTest {
     }
   }
 
+  @Test
+  void publishesUnpublishedRowsAfterUnwrittenSinkColumnsAreDropped() throws Exception {
+    cluster.runJob(
+        """
+        CREATE SCHEMA unpublished;
+        CREATE TABLE unpublished.totals (depot INT PRIMARY KEY NOT ENFORCED, cents BIGINT);
+        CREATE TABLE unpublished.charges (cents INT)""");
+    String script =
+        """
+        INSERT INTO unpublished.totals SELECT depot, SUM(cents) FROM scans GROUP BY depot;
+        INSERT INTO unpublished.charges SELECT cents FROM scans""";
+    String query =
+        "SELECT cents, c FROM unpublished.totals, (SELECT SUM(cents) c FROM unpublished.charges)";
+    String alterations =
+        "ALTER TABLE unpublished.totals %1$s; ALTER TABLE unpublished.charges %1$s";
+    startJob(script);
+    writeEvent(1);
+    cluster.waitForRows(query, "1,1");
+    cluster.runJob(alterations.formatted("ADD COLUMN note VARCHAR"));
+    cluster.runJob("ALTER TABLE unpublished.totals SET ('delta.appendOnly' = 'true')");
+    writeEvent(20);
+    assertThat(waitForError()).contains("keeps its unpublished checkpoints");
+    cluster.runJob("ALTER TABLE unpublished.totals SET ('delta.appendOnly' = 'false')");
+    cluster.runJob(alterations.formatted("DROP COLUMN note"));
+
+    resumeJob(script);
+
+    cluster.waitForRows(query, "21,21");
+    writeEvent(300);
+    cluster.waitForRows(query, "321,321");
+  }
+
+  @Test
+  void checksUnpublishedRowsAgainstAddedConstraint() throws Exception {
+    String sinks =
+        """
+        CREATE TABLE appended (cents INT) WITH ('connector' = 'delta', 'path' = '%s');
+        CREATE TABLE upserted (cents INT PRIMARY KEY NOT ENFORCED, depot INT) WITH ('connector' = 'delta', 'path' = '%s');"""
+            .formatted(directory.resolve("appended"), directory.resolve("upserted"));
+    String script =
+        sinks
+            + "INSERT INTO appended SELECT cents FROM scans; INSERT INTO upserted SELECT cents, MAX(depot) FROM scans GROUP BY cents";
+    String query = sinks + "SELECT cents FROM appended UNION ALL SELECT cents FROM upserted";
+    startJob(script);
+    writeEvent(1);
+    cluster.waitForRows(query, "1", "1");
+    DeltaRs.addConstraint(directory.resolve("appended"), "small", "cents < 100");
+    DeltaRs.addConstraint(directory.resolve("upserted"), "small", "cents < 100");
+    writeEvents(30, 500);
+    assertThat(waitForError()).contains("resume the job again");
+
+    resumeJob(script);
+    assertThat(waitForError()).contains("violates its CHECK constraint");
+    resumeJob("SET 'stream.rejected-rows' = 'skip';" + script);
+
+    writeEvent(2);
+    cluster.waitForRows(query, "1", "1", "2", "2", "30", "30");
+  }
+
+  private String waitForError() {
+    return requireNonNull(cluster.getClient().waitForJob(jobId, _ -> {}).error()).message();
+  }
+
   private static String declareTable(String name, String clauses, String options) {
     return "CREATE TABLE %1$s %2$s WITH ('connector' = 'jdbc', 'table-name' = '%1$s', 'url' = '%3$s', 'username' = '%4$s', 'password' = '%5$s'%6$s);"
         .formatted(
@@ -247,9 +314,14 @@ class ResumedColumnsTest {
   }
 
   private void writeEvent(int cents) throws IOException {
+    writeEvents(cents);
+  }
+
+  private void writeEvents(int... amounts) throws IOException {
     Files.move(
-        Files.writeString(
-            directory.resolve("next.json"), "{\"depot\":1,\"cents\":%d}\n".formatted(cents)),
-        inputDirectory.resolve(cents + ".json"));
+        Files.write(
+            directory.resolve("next.json"),
+            Arrays.stream(amounts).mapToObj("{\"depot\":1,\"cents\":%d}"::formatted).toList()),
+        inputDirectory.resolve(amounts[0] + ".json"));
   }
 }
