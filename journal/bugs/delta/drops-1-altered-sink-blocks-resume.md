@@ -9,3 +9,5 @@
 **Fix.** The comparison omits it. `PlannedFormatCheck` compares the stored names of each staged file with the table at the commit, and the committer writes the files of an upsert itself.
 
 **Test.** `ResumedColumnsTest.publishesUnpublishedRowsAfterUnwrittenSinkColumnsAreDropped`.
+
+**Limit.** An edited script gets the columns that were added to its sink, and is still refused while rows are unpublished. Resume the unchanged script first, or drop those columns.
