@@ -10,4 +10,4 @@
 
 **Test.** `ResumedColumnsTest.publishesUnpublishedRowsAfterUnwrittenSinkColumnsAreDropped`.
 
-**Limit.** An edited script gets the columns that were added to its sink, and is still refused while rows are unpublished. Resume the unchanged script first, or drop those columns.
+**Limit.** An edited script gets the columns that were added to its sink, and is still refused while rows are unpublished. Resume the unchanged script first, or drop those columns. `refusesEditWithUnpublishedRowsAfterSinkGainsColumn` shows that.

@@ -6,9 +6,9 @@
 
 **Cause.** The call now has a further argument, the earliest year, so its state description differs. Only an unchanged script can keep the earlier plan, and no `PlanningRules` omit that argument.
 
-**Fix.** Narrowed. If the state of the resumed job depends on the century, `TwoDigitYears.keepCenturies` gives each call the earliest year that the job had for its pattern. The ordinary comparison then checks the plan that runs.
-That also repairs two cases of this release's own jobs: an edit in a later calendar year, and any edit of a call inside `TRY`, whose body has the submission time unfolded.
-Omitting the year from the state description instead would silently shift a key's century each year.
-An edit stays refused if a folded constant has another century, or if the call filters a bounded table, whose splits the planner may have pruned with the new century.
+The year follows the submission, so this release's own jobs have the same refusal in a later calendar year, and at once if the call is inside `TRY`.
 
-**Test.** `PlannedResumeTest.editKeepsCenturyOnWhichStateDepends`. The remainder: `refusesEditIfChangedCenturyAlsoFiltersBoundedTable`.
+**Fix.** Open. One attempt gave each call of the new plan its former earliest year. It was undone, because folded constants kept the new century ([centuries-1](centuries-1-resume-mixes-centuries.md)), and a wrong answer is worse than a refusal.
+A fix must give the former year to the planner before it folds constants. Omitting the year from the state description would silently shift a key's century each year.
+
+**Test.** `PlannedResumeTest.refusesEditIfStateDependsOnFormerCentury` asserts the refusal, and `unchangedScriptKeepsCenturyOfEarlierYear` the workaround.

@@ -233,6 +233,32 @@ class ResumedColumnsTest {
     cluster.waitForRows(query, "321,321");
   }
 
+  /** The expected failure of the known issue drops-1. The edit should be accepted. */
+  @Test
+  void refusesEditWithUnpublishedRowsAfterSinkGainsColumn() throws Exception {
+    cluster.runJob(
+        """
+        CREATE SCHEMA widened;
+        CREATE TABLE widened.totals (depot INT PRIMARY KEY NOT ENFORCED, cents BIGINT)""");
+    String script =
+        "INSERT INTO widened.totals (depot, cents) SELECT depot, SUM(cents) FROM scans GROUP BY depot";
+    String query = "SELECT cents FROM widened.totals";
+    startJob(script);
+    writeEvent(1);
+    cluster.waitForRows(query, "1");
+    cluster.runJob("ALTER TABLE widened.totals SET ('delta.appendOnly' = 'true')");
+    writeEvent(20);
+    assertThat(waitForError()).contains("keeps its unpublished checkpoints");
+    cluster.runJob("ALTER TABLE widened.totals SET ('delta.appendOnly' = 'false')");
+    cluster.runJob("ALTER TABLE widened.totals ADD COLUMN note VARCHAR");
+
+    assertThatThrownBy(() -> resumeJob("SET 'pipeline.name' = 'edited';" + script))
+        .hasMessageContaining("unpublished rows");
+
+    resumeJob(script);
+    cluster.waitForRows(query, "21");
+  }
+
   @Test
   void checksUnpublishedRowsAgainstAddedConstraint() throws Exception {
     String sinks =

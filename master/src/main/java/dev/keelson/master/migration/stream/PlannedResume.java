@@ -14,12 +14,10 @@ import dev.keelson.planner.logical.PlanningRules;
 import dev.keelson.planner.migration.FirstReleaseFunctions;
 import dev.keelson.planner.migration.MeaningChanges;
 import dev.keelson.planner.migration.StoredJob;
-import dev.keelson.planner.migration.TwoDigitYears;
 import dev.keelson.protocol.control.StreamCheckpoint;
 import dev.keelson.protocol.log.JobRecord;
 import dev.keelson.protocol.log.Submission;
 import dev.keelson.protocol.plan.JobPlan;
-import dev.keelson.protocol.plan.StreamPlan;
 import dev.keelson.spi.function.Release;
 import dev.keelson.spi.function.SqlVersions;
 import dev.keelson.spi.option.ResumeOptions;
@@ -54,9 +52,8 @@ public record PlannedResume(
     REFUSED_SCRIPT
   }
 
-  public static PlannedResume planResume(Predecessor stored, SuccessorPlanner scriptPlanner)
+  public static PlannedResume planResume(Predecessor stored, SuccessorPlanner planner)
       throws InterruptedException, IncompatibleResumeException {
-    SuccessorPlanner planner = keepCenturies(scriptPlanner, stored);
     int storedVersion = StoredStreams.getSqlVersion(stored.job().getSubmission());
     PlanningRules rules = PlanningRules.createForVersion(storedVersion);
     Set<Finding> findings = EnumSet.noneOf(Finding.class);
@@ -92,13 +89,6 @@ public record PlannedResume(
     }
     return new PlannedResume(
         planner.planSuccessor(rules, predecessor), storedVersion, stored, predecessor, findings);
-  }
-
-  private static SuccessorPlanner keepCenturies(SuccessorPlanner planner, Predecessor stored) {
-    StreamPlan previous =
-        stored.plan().map(JobPlan::getStream).orElse(StreamPlan.getDefaultInstance());
-    return (rules, columns, conditions) ->
-        TwoDigitYears.keepCenturies(planner.planScript(rules, columns, conditions), previous);
   }
 
   /**
