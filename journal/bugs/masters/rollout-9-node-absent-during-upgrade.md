@@ -19,7 +19,7 @@
 In all six, the restarted master had exited with "cannot listen on ...: Address already in use". So the first symptom is most likely the harness's choice of ports, which outgoing connections can take during a restart.
 Four other runs got a needless refusal (rollout-10). The remaining 89 passed.
 
-The second symptom has no known cause. At least 12 GB stayed available in the repetitions, so lack of memory is unlikely.
+The second symptom resembles [stalls-2](../masters/stalls-2-virtual-threads-deadlock.md), but no thread dump confirms that. At least 12 GB stayed available in the repetitions, so lack of memory is unlikely.
 [stalls-1](../scheduling/stalls-1-stalled-worker-logs-nothing.md) lists the evidence and the hypotheses.
 
 **Fix:** open for the worker, which now logs its threads if it stalls.

@@ -20,4 +20,4 @@ That probe reported `NetworkProbe.CONNECT_TIMEOUT_RATE`: a handshake timed out, 
 | Any race in a new process under load | 397 restarts of workers and 91 of leaders with the upgrade's workload. Most had one carrier of virtual threads, mixed releases, a young generation of 48 MiB, and jobs that failed with `UNACCEPTED_CHANGE`. | No stall |
 | A class initialization cycle | An approximate call graph of the static initializers at 786f8e7f. 60 new JVMs raced on Protobuf descriptors, and 25 on the planner's first scripts. | Keelson's five cycles are interfaces with an anonymous constant, which only the interface creates. Protobuf and Calcite have cycles, but no JVM hung. |
 | The order of locks | Reading the worker's monitors | No cycle found |
-| Class loading pins all carriers while a monitor's next owner is an unmounted virtual thread (see JDK-8369019) | A program without Keelson's classes deadlocks in this way on Temurin 25.0.3, and new workers do pin carriers during class loading. 183 concurrent reads of Delta logs used new class loaders and one carrier. | Possible, but never seen in Keelson |
+| Class loading pins all carriers while a monitor's next owner is an unmounted virtual thread (see JDK-8369019) | A program without Keelson's classes deadlocks in this way on Temurin 25.0.3, and new workers do pin carriers during class loading. 183 concurrent reads of Delta logs used new class loaders and one carrier. | Seen later in a master: [stalls-2](../masters/stalls-2-virtual-threads-deadlock.md) |
