@@ -33,6 +33,11 @@ public final class PartitionedRows implements AutoCloseable {
     this.strings = new RowBatch(rows.getRowCount(), stringColumns.toArray(Column[]::new));
   }
 
+  static PartitionedRows createEmpty(int partitionCount) {
+    return new PartitionedRows(
+        new int[partitionCount + 1], new PackedBatch(0, new RowWords(0), new PackedColumn[0]));
+  }
+
   public int getPartitionCount() {
     return startRows.length - 1;
   }

@@ -100,11 +100,10 @@ public final class RowScatterer {
    * order of their arrival.
    */
   public PartitionedRows sortRows() {
-    int[] startRows = new int[partitionCount + 1];
     if (rowCount == 0) {
-      return new PartitionedRows(
-          startRows, new PackedBatch(0, new RowWords(0), new PackedColumn[0]));
+      return PartitionedRows.createEmpty(partitionCount);
     }
+    int[] startRows = new int[partitionCount + 1];
     finishedGroups.add(new Group(batches.size(), rowCount, partitionRowCounts));
     for (Group group : finishedGroups) {
       int[] rowCounts = group.partitionRowCounts();

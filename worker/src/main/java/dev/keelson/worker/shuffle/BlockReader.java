@@ -14,11 +14,12 @@ import dev.keelson.columnar.RowBatch;
 import java.io.IOException;
 
 /** Finds the blocks in a sequence of chunks. It copies only a block that spans two pieces. */
-final class BlockReader implements Chunk.PieceConsumer {
+public final class BlockReader implements Chunk.PieceConsumer {
   private static final int FILE_BUFFER_BYTES = 256 << 10;
 
   /** Consumes one block and returns its row count. */
-  private interface BlockConsumer {
+  @FunctionalInterface
+  public interface BlockConsumer {
     int readBlock(ByteReader block);
   }
 
@@ -42,13 +43,18 @@ final class BlockReader implements Chunk.PieceConsumer {
         new BatchDecoder(
             (int) Math.min(data.getRowCount(), RowBatch.TARGET_ROW_COUNT),
             ArrayArena.forConsumer(output));
-    new BlockReader(block -> decoder.readBlock(block, output)).readData(data);
+    readBlocks(data, block -> decoder.readBlock(block, output));
     decoder.flush(output);
   }
 
   /** Checks {@code data} like {@link #decodeRows}, without decoding it. */
   static void verifyRows(SliceData data) {
-    new BlockReader(BatchDecoder::verifyBlock).readData(data);
+    readBlocks(data, BatchDecoder::verifyBlock);
+  }
+
+  /** Passes each block of {@code data} to {@code consumer}, and checks their row count. */
+  public static void readBlocks(SliceData data, BlockConsumer consumer) {
+    new BlockReader(consumer).readData(data);
   }
 
   private void readData(SliceData data) {

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * records where its partitions end, so that a reader can select some of them. Not thread-safe while
  * it grows.
  */
-final class SliceData {
+public final class SliceData {
   private static final int[] NO_INTS = {};
 
   private final List<Chunk> chunks = new ArrayList<>();
