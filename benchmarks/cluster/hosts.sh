@@ -11,7 +11,7 @@
 repository=$(realpath "${BASH_SOURCE[0]%/*}/../..")
 work_directory=${WORK_DIRECTORY:-/var/tmp/keelson}
 credentials=${CREDENTIALS:?is not set}
-master_port=7401 rest_port=7400 first_worker_port=7500 storage_port=9000 kafka_port=9092 postgres_port=5433
+master_port=7401 rest_port=7400 first_worker_port=7500 first_metrics_port=7700 storage_port=9000 kafka_port=9092 postgres_port=5433
 
 list_hosts() {
   awk -v role="$1" '$2 == role { print $1 }' "$hosts_file"

@@ -113,7 +113,7 @@ def describe_core_use(hosts: list[Host], start: int, end: int) -> str:
     totals = {use: sum(division[use] for division in divisions) for use in divisions[0]}
     shares = [f"{use} {100 * millis / sum(totals.values()):.0f}%" for use, millis in totals.items()]
     rates = [f"{column} {mean(host.measure_increase(column, start, end) for host in hosts) / (end - start) / 1000:.1f} MB/s per host"
-             for column in ("received_bytes", "sent_bytes")]
+             for column in ("received_bytes", "sent_bytes", "disk_read_bytes", "disk_written_bytes")]
     return ", ".join(shares + rates)
 
 

@@ -6,9 +6,8 @@ import os
 import time
 from pathlib import Path
 
-INTERVAL_SECONDS = 0.2
 TICK_MILLIS = 1000 // os.sysconf("SC_CLK_TCK")
-COLUMNS = "time,user,kernel,disk_wait,idle,steal,process_user,process_kernel,received_bytes,sent_bytes,probe_micros"
+COLUMNS = "time,user,kernel,disk_wait,idle,steal,process_user,process_kernel,received_bytes,sent_bytes,disk_read_bytes,disk_written_bytes,probe_micros"
 
 
 def measure_probe_micros() -> int:
@@ -35,10 +34,16 @@ def read_network_bytes(interface: str) -> list[int]:
     return [int(Path(f"/sys/class/net/{interface}/statistics/{name}").read_text()) for name in ("rx_bytes", "tx_bytes")]
 
 
+def read_disk_bytes() -> list[int]:
+    counters = dict(line.split() for line in Path("/proc/vmstat").read_text().splitlines())
+    return [1024 * int(counters[name]) for name in ("pgpgin", "pgpgout")]
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("interface", help="the network interface that connects the hosts")
     parser.add_argument("process_ids", type=int, nargs="+", help="the nodes or the server of this host; sampling ends with the first to exit")
+    parser.add_argument("--interval", type=float, default=0.2, help="the seconds between two samples")
     arguments = parser.parse_args()
     probe_micros = measure_probe_micros()
     print(COLUMNS)
@@ -47,9 +52,9 @@ def main() -> None:
             process_millis = [sum(column) for column in zip(*map(read_process_millis, arguments.process_ids))]
         except (FileNotFoundError, ProcessLookupError):
             return
-        print(time.time_ns() // 1_000_000, *read_host_millis(), *process_millis, *read_network_bytes(arguments.interface), probe_micros,
-              sep=",", flush=True)
-        time.sleep(INTERVAL_SECONDS)
+        print(time.time_ns() // 1_000_000, *read_host_millis(), *process_millis, *read_network_bytes(arguments.interface),
+              *read_disk_bytes(), probe_micros, sep=",", flush=True)
+        time.sleep(arguments.interval)
 
 
 if __name__ == "__main__":

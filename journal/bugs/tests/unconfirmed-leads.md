@@ -12,4 +12,3 @@
 | Workers | `LocalExecution.startTasks` catches only `KeelsonException` from the deployment check, so another exception would stall the job. | Reading; markers-1 was such a case. |
 | Workers | About 96 Debezium topics with full lists of rejected keys could exceed one worker's report limit of 48 MiB. | Reading |
 | Users | After `REFRESH ... FULL` with a token without `iat`, a token that was issued 3 s later and lacked the role did not stop the view. | Once |
-| Benchmarks | `night-run --sample-oracle` fails if a file disappears between its listing and its download, probably that of a losing attempt. | Twice on 600 workers. All 1,915 committed files existed, and the sample of the run with faults, downloaded again, equaled DuckDB's result. |

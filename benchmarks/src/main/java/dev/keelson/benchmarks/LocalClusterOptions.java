@@ -6,6 +6,8 @@ import dev.keelson.cli.node.MemorySize;
 import dev.keelson.systemtests.harness.ProcessCluster;
 import dev.keelson.systemtests.harness.ProxyNetwork;
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Objects;
@@ -35,6 +37,13 @@ final class LocalClusterOptions {
           "A new directory for the local cluster, which keeps its logs. Default: a temporary one.")
   private @Nullable Path directory;
 
+  @Option(
+      names = "--distribution",
+      paramLabel = "DIR",
+      description =
+          "Run the local cluster from another build, such as distribution/target/keelson of another checkout.")
+  private @Nullable Path distribution;
+
   LocalClusterOptions(int defaultWorkerCount) {
     workerCount = defaultWorkerCount;
   }
@@ -47,6 +56,10 @@ final class LocalClusterOptions {
   ProcessCluster startCluster(
       Path temporaryDirectory, ProxyNetwork.Scope proxiedLinks, Map<String, String> environment)
       throws IOException {
+    if (distribution != null) {
+      // The nodes inherit this property as their class path. This JVM has already read it.
+      System.setProperty("java.class.path", findMainJar(distribution).toString());
+    }
     return new ProcessCluster(
         Objects.requireNonNullElse(directory, temporaryDirectory.resolve("cluster")),
         ClusterSettings.create(3, workerCount)
@@ -54,5 +67,12 @@ final class LocalClusterOptions {
             .withRackCount(Math.min(workerCount, MAX_RACK_COUNT)),
         proxiedLinks,
         environment);
+  }
+
+  private static Path findMainJar(Path distribution) throws IOException {
+    try (DirectoryStream<Path> jars =
+        Files.newDirectoryStream(distribution.resolve("lib"), "keelson-distribution-*.jar")) {
+      return jars.iterator().next();
+    }
   }
 }

@@ -11,6 +11,7 @@ import dev.keelson.cli.client.ConnectionOptions;
 import dev.keelson.cli.error.CommandException;
 import dev.keelson.cli.output.JobReport;
 import dev.keelson.examples.JobRunner;
+import dev.keelson.examples.galvor.GalvorInput;
 import dev.keelson.examples.galvor.GalvorJobs;
 import dev.keelson.examples.galvor.NightlyChecks;
 import dev.keelson.examples.nightrun.BillingEndpoints;
@@ -28,6 +29,7 @@ import dev.keelson.systemtests.harness.ProxyNetwork;
 import dev.keelson.systemtests.harness.SampleOracle;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -58,7 +60,7 @@ import picocli.CommandLine.Spec;
     sortOptions = false,
     showDefaultValues = true,
     description = {
-      "Runs the nightly batch beside the Kafka-to-PostgreSQL billing stream and periodic small jobs, first without and then with the fault schedule. Verifies every result and prints the figures.",
+      "Runs the nightly batch beside the Kafka-to-PostgreSQL billing stream and periodic small jobs, without and with the fault schedule. Verifies every result and prints the figures.",
       "Starts a local cluster, Kafka and PostgreSQL, except those that options name. --events-per-second 0 runs without the stream."
     })
 public final class NightRunBenchmark implements Callable<Integer> {
@@ -82,6 +84,24 @@ public final class NightRunBenchmark implements Callable<Integer> {
   private @Nullable String input;
 
   @Option(
+      names = "--computed-input",
+      description = "Compute the input in the job's scans, so that it needs no storage.")
+  private boolean computesInput;
+
+  @Option(
+      names = "--separate-hosts",
+      description =
+          "Give each local worker its own cores, of uneven speed, and no access to the others' files.")
+  private boolean separatesHosts;
+
+  @Option(
+      names = "--worker-metrics",
+      split = ",",
+      paramLabel = "URL",
+      description = "For an existing cluster: the workers' HTTP servers. Needs KEELSON_TOKEN.")
+  private List<URI> workerUris = List.of();
+
+  @Option(
       names = "--data",
       paramLabel = "URI",
       description =
@@ -97,7 +117,7 @@ public final class NightRunBenchmark implements Callable<Integer> {
   @Option(
       names = "--warmup-runs",
       paramLabel = "N",
-      description = "Unmeasured runs of the batch. With 0, only the run with faults has warm JVMs.")
+      description = "Unmeasured runs of the batch. With 0, only the second run has warm JVMs.")
   private int warmupRunCount = 1;
 
   @Option(
@@ -115,6 +135,9 @@ public final class NightRunBenchmark implements Callable<Integer> {
 
   @Option(names = "--no-faults", description = "Skip the run with faults.")
   private boolean skipFaults;
+
+  @Option(names = "--faults-first", description = "Run the batch with faults before the other.")
+  private boolean runsFaultsFirst;
 
   @Option(
       names = "--fault-command",
@@ -169,6 +192,10 @@ public final class NightRunBenchmark implements Callable<Integer> {
       throw CommandException.createUsageError(
           "An existing cluster needs --data; --fault-command or --no-faults; and --postgres or --events-per-second 0");
     }
+    if (computesInput && (input != null || useOracle)) {
+      throw CommandException.createUsageError(
+          "--computed-input excludes --input and --oracle; use --sample-oracle");
+    }
     try {
       Path temporaryDirectory = Files.createTempDirectory("keelson-night-run-");
       resources.push(
@@ -193,29 +220,32 @@ public final class NightRunBenchmark implements Callable<Integer> {
 
     KeelsonClient client;
     FaultInjector injector;
+    WorkerMetrics metrics;
     if (connection.hasCluster()) {
       client = register(connection.createClient());
       injector = new CommandFaultInjector(Objects.requireNonNullElse(faultCommand, ""));
+      metrics =
+          register(
+              new WorkerMetrics(workerUris, System.getenv().getOrDefault("KEELSON_TOKEN", "")));
     } else {
       output.println("Starting " + localCluster.describeCluster() + ".");
       ProcessCluster cluster =
           register(
               localCluster.startCluster(
                   temporaryDirectory,
-                  ProxyNetwork.Scope.MASTER_LINKS,
+                  ProxyNetwork.Scope.MASTER_LINKS_WITH_METRICS,
                   Map.of(KafkaBillingEndpoints.PASSWORD_VARIABLE, password)));
       client = cluster.getClient();
       injector = cluster;
+      metrics = register(WorkerMetrics.sampleLocalCluster(cluster));
+      if (separatesHosts) {
+        register(new SeparateHosts(cluster));
+      }
     }
     String dataUri =
         ObjectUris.resolveUri(
             Objects.requireNonNullElse(data, temporaryDirectory.toString()), Path.of(""));
-    String inputUri =
-        input == null ? dataUri + "/input" : ObjectUris.resolveUri(input, Path.of(""));
-    if (input == null) {
-      output.printf(Locale.ROOT, "Generating %,d scans in %s.%n", scanCount, inputUri);
-      new JobRunner(client).runJob(GalvorJobs.createGeneratorRequest(scanCount, seed, inputUri));
-    }
+    GalvorInput tables = prepareInput(client, dataUri + "/input");
     List<Fault> faults =
         skipFaults ? List.of() : FaultSchedule.createFaults(client, injector, faultKinds, seed);
     FaultObserver observer = new FaultObserver(client.getCluster());
@@ -229,7 +259,7 @@ public final class NightRunBenchmark implements Callable<Integer> {
     }
     NightRunReport report =
         new NightRun(
-                inputUri,
+                tables,
                 dataUri + "/output",
                 batchOptions,
                 warmupRunCount,
@@ -238,9 +268,22 @@ public final class NightRunBenchmark implements Callable<Integer> {
                 Duration.ofMillis(load.checkpointMillis),
                 Duration.ofSeconds(5),
                 faults,
+                runsFaultsFirst,
                 seed)
             .execute(client, output::println, job -> JobReport.printDetails(job, output));
     report.print(output);
+    if (input == null) {
+      metrics.printTable(
+          report.measurements().stream().map(NightRunReport.Measurement::batch).toList(),
+          scanCount,
+          output);
+    }
+    if (tables instanceof GalvorInput.Computed computed) {
+      output.printf(
+          Locale.ROOT,
+          "About %,.0f task-seconds of each run computed the input.%n",
+          GeneratorCost.estimateTaskSeconds(new JobRunner(client), computed));
+    }
     if (report.measurements().stream()
         .anyMatch(run -> run.eventsPerSecond() < MIN_RATE_FRACTION * load.eventsPerSecond)) {
       output.printf(
@@ -250,7 +293,7 @@ public final class NightRunBenchmark implements Callable<Integer> {
     }
     verifyBatch(
         new JobRunner(client),
-        inputUri,
+        tables,
         report.measurements().getLast().batch().outputUri(),
         temporaryDirectory);
     if (!report.getMissedFaults().isEmpty()) {
@@ -269,6 +312,20 @@ public final class NightRunBenchmark implements Callable<Integer> {
     return 0;
   }
 
+  private GalvorInput prepareInput(KeelsonClient client, String generatedUri) {
+    if (computesInput) {
+      return new GalvorInput.Computed(scanCount, seed);
+    }
+    if (input != null) {
+      return new GalvorInput.Stored(ObjectUris.resolveUri(input, Path.of("")));
+    }
+    spec.commandLine()
+        .getOut()
+        .printf(Locale.ROOT, "Generating %,d scans in %s.%n", scanCount, generatedUri);
+    new JobRunner(client).runJob(GalvorJobs.createGeneratorRequest(scanCount, seed, generatedUri));
+    return new GalvorInput.Stored(generatedUri);
+  }
+
   private static void sampleCluster(KeelsonClient client, FaultObserver observer) {
     try {
       observer.addSample(client.getCluster());
@@ -278,7 +335,7 @@ public final class NightRunBenchmark implements Callable<Integer> {
   }
 
   private void verifyBatch(
-      JobRunner runner, String inputUri, String outputUri, Path temporaryDirectory)
+      JobRunner runner, GalvorInput tables, String outputUri, Path temporaryDirectory)
       throws IOException, SQLException {
     PrintWriter output = spec.commandLine().getOut();
     if (input == null) {
@@ -298,7 +355,7 @@ public final class NightRunBenchmark implements Callable<Integer> {
       long lineCount =
           new SampleOracle(runner, SAMPLE_SHIPMENT_COUNT, seed)
               .verifySample(
-                  inputUri,
+                  tables,
                   outputUri,
                   outputUri + "-sample-" + UUID.randomUUID(),
                   temporaryDirectory.resolve("sample"));
@@ -307,7 +364,7 @@ public final class NightRunBenchmark implements Callable<Integer> {
           "Verified: a sample of %,d invoice lines, and their invoices, are identical to DuckDB's.%n",
           lineCount);
     }
-    if (useOracle) {
+    if (useOracle && tables instanceof GalvorInput.Stored(String inputUri)) {
       compareWithOracle(inputUri, outputUri, temporaryDirectory);
       output.println("Verified: the four tables are identical to DuckDB's.");
     }

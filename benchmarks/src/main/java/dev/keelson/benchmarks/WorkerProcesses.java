@@ -9,11 +9,11 @@ import org.jspecify.annotations.Nullable;
 record WorkerProcesses(ProcessCluster cluster) {
   /** Pins the workers to the taskset list {@code cpus}, unless it is null. */
   void pinToCpus(@Nullable String cpus) throws IOException, InterruptedException {
-    for (ProcessHandle worker : cpus == null ? List.<ProcessHandle>of() : listProcesses()) {
-      new ProcessBuilder("taskset", "-acp", cpus, String.valueOf(worker.pid()))
-          .redirectOutput(ProcessBuilder.Redirect.DISCARD)
-          .start()
-          .waitFor();
+    if (cpus == null) {
+      return;
+    }
+    for (ProcessHandle worker : listProcesses()) {
+      SeparateHosts.runTaskset("-acp", cpus, worker.pid());
     }
   }
 

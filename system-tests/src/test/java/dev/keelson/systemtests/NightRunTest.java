@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.keelson.api.client.SubmitJobRequest;
 import dev.keelson.cli.cluster.ClusterSettings;
 import dev.keelson.cli.node.MemorySize;
+import dev.keelson.examples.galvor.GalvorInput;
 import dev.keelson.examples.galvor.GalvorJobs;
 import dev.keelson.examples.galvor.NightlyChecks;
 import dev.keelson.examples.nightrun.Fault;
@@ -20,6 +21,7 @@ import dev.keelson.testservices.KafkaServer;
 import dev.keelson.testservices.MinioServer;
 import dev.keelson.testservices.PostgresServer;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -121,7 +123,7 @@ class NightRunTest {
     assertThat(
             new SampleOracle(cluster.getRunner(), 10_000, SEED)
                 .verifySample(
-                    inputUri,
+                    new GalvorInput.Stored(inputUri),
                     correctUri,
                     "file://" + correctUri + "-sample",
                     directory.resolve("download-1")))
@@ -129,7 +131,7 @@ class NightRunTest {
     assertThatThrownBy(
             () ->
                 allCustomers.verifySample(
-                    inputUri,
+                    new GalvorInput.Stored(inputUri),
                     wrongUri,
                     "file://" + wrongUri + "-sample",
                     directory.resolve("download-2")))
@@ -137,6 +139,28 @@ class NightRunTest {
     assertThatThrownBy(
             () -> new NightlyChecks(cluster.getRunner()).checkIdentical(correctUri, wrongUri))
         .hasMessageContaining("out_invoice_lines");
+  }
+
+  @Test
+  void computedInputGivesOutputOfStoredInput() throws Exception {
+    GalvorInput input = new GalvorInput.Computed(SCAN_COUNT, SEED);
+    Path outputDirectory = directory.resolve("computed");
+    cluster.getRunner().runJob(input.createNightlyRequest(outputDirectory.toString(), Map.of()));
+    Path sampleDirectory = directory.resolve("computed-sample");
+    // The file of a losing attempt, which the oracle must not download.
+    Files.createFile(
+        Files.createDirectories(sampleDirectory.resolve("uncommitted")).resolve("part.parquet"));
+
+    assertThat(oracle.findDifferences(outputDirectory)).isEmpty();
+    new NightlyChecks(cluster.getRunner()).checkTotals(input, outputDirectory.toString());
+    assertThat(
+            new SampleOracle(cluster.getRunner(), 10_000, SEED + 1)
+                .verifySample(
+                    input,
+                    outputDirectory.toString(),
+                    "file://" + sampleDirectory,
+                    directory.resolve("download-3")))
+        .isPositive();
   }
 
   @Test
@@ -184,7 +208,7 @@ class NightRunTest {
                 PostgresServer.PASSWORD)) {
       report =
           new NightRun(
-                  inputUri,
+                  new GalvorInput.Stored(inputUri),
                   directory.resolve("night").toString(),
                   Map.of("batch.shuffle.partitions", "200"),
                   0,
@@ -193,6 +217,7 @@ class NightRunTest {
                   Duration.ofMillis(500),
                   Duration.ofSeconds(1),
                   faults,
+                  false,
                   SEED)
               .execute(cluster.getClient(), _ -> {});
     }

@@ -9,6 +9,7 @@ import dev.keelson.cli.cluster.NodeProcess;
 import dev.keelson.cli.cluster.TemporaryCluster;
 import dev.keelson.cli.node.MemorySize;
 import dev.keelson.examples.JobRunner;
+import dev.keelson.examples.galvor.GalvorInput;
 import dev.keelson.examples.galvor.GalvorJobs;
 import dev.keelson.examples.nightrun.Fault;
 import dev.keelson.examples.nightrun.NightRun;
@@ -75,7 +76,7 @@ public final class DemoCommand implements KeelsonCommand.Extension {
                   () -> killNode(cluster, client.getCluster().getLeaderId())));
       NightRunReport report =
           new NightRun(
-                  inputUri,
+                  new GalvorInput.Stored(inputUri),
                   directory.resolve("output").toString(),
                   Map.of(),
                   1,
@@ -84,6 +85,7 @@ public final class DemoCommand implements KeelsonCommand.Extension {
                   Duration.ofSeconds(1),
                   Duration.ofSeconds(1),
                   faults,
+                  false,
                   SEED)
               .execute(client, output::println);
       output.println();

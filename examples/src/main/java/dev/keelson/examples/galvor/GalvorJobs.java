@@ -3,12 +3,12 @@ package dev.keelson.examples.galvor;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ImmutableMap;
 import dev.keelson.api.client.SubmitJobRequest;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.math.BigInteger;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -30,51 +30,47 @@ public final class GalvorJobs {
   /** Returns the job that writes about {@code scanCount} scans and the other input tables. */
   public static SubmitJobRequest createGeneratorRequest(
       long scanCount, long seed, String outputUri) {
+    return SubmitJobRequest.forScript(adaptToStorage(readScript("generate.sql"), outputUri))
+        .withOptions(
+            ImmutableMap.<String, String>builder()
+                .putAll(computeGeneratorParameters(scanCount, seed))
+                .put("output", outputUri)
+                .buildOrThrow());
+  }
+
+  static Map<String, String> computeGeneratorParameters(long scanCount, long seed) {
     if (scanCount < SCANS_PER_SHIPMENT) {
       throw new IllegalArgumentException(
           "The scan count is %d; expected at least %d".formatted(scanCount, SCANS_PER_SHIPMENT));
     }
     long shipmentCount = scanCount / SCANS_PER_SHIPMENT;
     long roundedScanCount = shipmentCount * SCANS_PER_SHIPMENT;
-    return createInputRequest(
-        readScript("generate.sql"),
-        outputUri,
-        Map.of(
-            "output",
-            outputUri,
-            "seed",
-            Long.toString(seed),
-            "scan_count",
-            Long.toString(roundedScanCount),
-            "shipment_count",
-            Long.toString(shipmentCount),
-            "customer_count",
-            Long.toString(Math.max(1, shipmentCount / SHIPMENTS_PER_CUSTOMER)),
-            "stride",
-            Long.toString(findCoprimeStride(roundedScanCount))));
+    return Map.of(
+        "seed",
+        Long.toString(seed),
+        "scan_count",
+        Long.toString(roundedScanCount),
+        "shipment_count",
+        Long.toString(shipmentCount),
+        "customer_count",
+        Long.toString(Math.max(1, shipmentCount / SHIPMENTS_PER_CUSTOMER)),
+        "stride",
+        Long.toString(findCoprimeStride(roundedScanCount)));
   }
 
   public static SubmitJobRequest createNightlyRequest(
       String inputUri, String outputUri, Map<String, String> jobOptions) {
-    Map<String, String> options = new HashMap<>(jobOptions);
-    options.put("input", inputUri);
-    options.put("output", outputUri);
-    return createInputRequest(readScript("nightly.sql"), inputUri, options);
+    return new GalvorInput.Stored(inputUri).createNightlyRequest(outputUri, jobOptions);
   }
 
   /**
-   * Returns a request for {@code script}, whose Galvor input tables are in {@code inputUri}. On S3
-   * they are Delta tables instead of Parquet directories, because an object store cannot publish a
-   * directory atomically.
+   * Returns {@code script} for input tables in {@code inputUri}. On S3 they are Delta tables
+   * instead of Parquet directories, because an object store cannot publish a directory atomically.
    */
-  public static SubmitJobRequest createInputRequest(
-      String script, String inputUri, Map<String, String> options) {
-    String adaptedScript =
-        inputUri.startsWith("s3://")
-            ? script.replaceAll(
-                "'filesystem'(, 'path' = '[^']*'), 'format' = 'parquet'", "'delta'$1")
-            : script;
-    return SubmitJobRequest.forScript(adaptedScript).withOptions(options);
+  static String adaptToStorage(String script, String inputUri) {
+    return inputUri.startsWith("s3://")
+        ? script.replaceAll("'filesystem'(, 'path' = '[^']*'), 'format' = 'parquet'", "'delta'$1")
+        : script;
   }
 
   public static SubmitJobRequest createRequest(String scriptName, Map<String, String> options) {

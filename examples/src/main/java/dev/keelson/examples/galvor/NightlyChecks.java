@@ -16,14 +16,12 @@ public record NightlyChecks(JobRunner runner) {
       "CREATE TABLE checked WITH ('connector' = 'delta', 'path' = '${path}');";
 
   /** Throws unless the totals of the outputs agree with the input and with each other. */
-  public void checkTotals(String inputUri, String outputUri) {
+  public void checkTotals(GalvorInput input, String outputUri) {
     List<String> differences =
         runner
             .runQuery(
-                GalvorJobs.createInputRequest(
-                    GalvorJobs.readScript("check-nightly.sql"),
-                    inputUri,
-                    Map.of("input", inputUri, "output", outputUri)))
+                input.createRequest(
+                    GalvorJobs.readScript("check-nightly.sql"), Map.of("output", outputUri)))
             .getFirst();
     if (!differences.stream().allMatch("0"::equals)) {
       throw CommandException.createFailure(

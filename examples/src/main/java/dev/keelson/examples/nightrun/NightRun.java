@@ -3,7 +3,7 @@ package dev.keelson.examples.nightrun;
 import dev.keelson.api.client.JobStatus;
 import dev.keelson.api.client.KeelsonClient;
 import dev.keelson.examples.JobRunner;
-import dev.keelson.examples.galvor.GalvorJobs;
+import dev.keelson.examples.galvor.GalvorInput;
 import dev.keelson.examples.galvor.NightlyChecks;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -17,15 +17,16 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The nightly batch, the billing stream and periodic small jobs, at the same time on one cluster.
- * The batch runs without faults and then with them, and every result is verified.
+ * The batch runs without faults and with them, and every result is verified.
  *
  * @param outputUri the directory below which each run of the batch writes its tables
  * @param warmupRunCount the unreported runs of the batch before the measured ones
  * @param billingEndpoints null to run without the stream
  * @param faults empty to skip the run with faults
+ * @param runsFaultsFirst whether the run with faults precedes the other, and so has colder JVMs
  */
 public record NightRun(
-    String inputUri,
+    GalvorInput input,
     String outputUri,
     Map<String, String> batchOptions,
     int warmupRunCount,
@@ -34,6 +35,7 @@ public record NightRun(
     Duration checkpointInterval,
     Duration smallJobInterval,
     List<Fault> faults,
+    boolean runsFaultsFirst,
     long seed) {
 
   /** Runs all jobs and reports each step to {@code log}. Throws if a result is wrong. */
@@ -53,9 +55,13 @@ public record NightRun(
     List<NightRunReport.Measurement> measurements = new ArrayList<>();
     try (BillingStream stream = startStream(client, log);
         SmallJobs smallJobs = new SmallJobs(runner, smallJobInterval)) {
-      runs.add(runBatch(client, "failure-free", List.of(), log));
-      jobListener.accept(runs.getLast().job());
-      if (!faults.isEmpty()) {
+      if (!faults.isEmpty() && runsFaultsFirst) {
+        runs.add(runBatch(client, "faults", faults, log));
+        jobListener.accept(runs.getLast().job());
+      }
+      runs.addFirst(runBatch(client, "failure-free", List.of(), log));
+      jobListener.accept(runs.getFirst().job());
+      if (!faults.isEmpty() && !runsFaultsFirst) {
         runs.add(runBatch(client, "faults", faults, log));
         jobListener.accept(runs.getLast().job());
       }
@@ -103,7 +109,7 @@ public record NightRun(
     BatchRun run =
         BatchRun.execute(
             client,
-            GalvorJobs.createNightlyRequest(inputUri, outputUri + "/" + name, batchOptions),
+            input.createNightlyRequest(outputUri + "/" + name, batchOptions),
             runFaults,
             log);
     log.accept(
@@ -113,7 +119,7 @@ public record NightRun(
   }
 
   private void verifyBatch(NightlyChecks checks, List<BatchRun> runs, Consumer<String> log) {
-    checks.checkTotals(inputUri, runs.getLast().outputUri());
+    checks.checkTotals(input, runs.getLast().outputUri());
     log.accept("Verified: the invoice totals agree with the scans.");
     if (runs.size() > 1) {
       checks.checkIdentical(runs.getFirst().outputUri(), runs.getLast().outputUri());

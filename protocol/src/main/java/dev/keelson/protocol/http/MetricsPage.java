@@ -1,11 +1,17 @@
 package dev.keelson.protocol.http;
 
+import java.io.IOException;
+import java.io.Reader;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Properties;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 
 /**
@@ -33,7 +39,7 @@ public final class MetricsPage {
         / MILLIS_PER_SECOND;
   }
 
-  /** Adds the CPU time, heap and garbage collection time of this process. */
+  /** Adds the CPU time, heap, garbage collection time and disk traffic of this process. */
   public MetricsPage addProcessMetrics() {
     Runtime runtime = Runtime.getRuntime();
 
@@ -53,7 +59,29 @@ public final class MetricsPage {
         collectionMillis / MILLIS_PER_SECOND);
     addGauge("jvm_heap_used_bytes", "Heap in use", runtime.totalMemory() - runtime.freeMemory());
     addGauge("jvm_heap_max_bytes", "Heap limit", runtime.maxMemory());
+    addDiskMetrics();
     return this;
+  }
+
+  private void addDiskMetrics() {
+    Properties counters = new Properties();
+    try (Reader reader = Files.newBufferedReader(Path.of("/proc/self/io"))) {
+      counters.load(reader);
+    } catch (IOException _) {
+      // Only Linux has these counters.
+      return;
+    }
+    ToLongFunction<String> getCount = name -> Long.parseLong(counters.getProperty(name, "0"));
+    addCounter(
+        "process_disk_read_bytes_total",
+        "Bytes read from disks, without page cache hits",
+        Map.of(),
+        getCount.applyAsLong("read_bytes"));
+    addCounter(
+        "process_disk_written_bytes_total",
+        "Bytes written to files, including those that were deleted before they reached a disk",
+        Map.of(),
+        getCount.applyAsLong("write_bytes"));
   }
 
   private void addSample(

@@ -132,7 +132,7 @@ public final class DuckDbOracle implements AutoCloseable {
   }
 
   /** Replays the table's log independently of Keelson's Delta reader. */
-  private Set<Path> listDeltaFiles(Path tableDirectory) throws IOException, SQLException {
+  Set<Path> listDeltaFiles(Path tableDirectory) throws IOException, SQLException {
     Set<Path> files = new TreeSet<>();
     for (int version = readCheckpoint(tableDirectory, files) + 1; ; version++) {
       Path commitFile = tableDirectory.resolve("_delta_log/%020d.json".formatted(version));

@@ -27,6 +27,8 @@ public final class ProxyNetwork implements NodeNetwork, AutoCloseable {
   public enum Scope {
     NO_LINKS,
     MASTER_LINKS,
+    /** As {@link #MASTER_LINKS}, and each worker serves its metrics. */
+    MASTER_LINKS_WITH_METRICS,
     ALL_LINKS
   }
 
@@ -42,6 +44,7 @@ public final class ProxyNetwork implements NodeNetwork, AutoCloseable {
   private final Set<Link> blockedWorkerPairs = new HashSet<>();
   private final Map<Link, TcpProxy> proxies = new ConcurrentHashMap<>();
   private final Map<String, Integer> workerPorts = new ConcurrentHashMap<>();
+  private final Map<String, Integer> httpPorts = new ConcurrentHashMap<>();
 
   ProxyNetwork(Scope scope) {
     this.scope = scope;
@@ -50,7 +53,7 @@ public final class ProxyNetwork implements NodeNetwork, AutoCloseable {
   @Override
   public int getMasterPort(NodeDefinition source, NodeDefinition master) {
     boolean isProxied =
-        scope == Scope.ALL_LINKS || (scope == Scope.MASTER_LINKS && source.hasMasterRole());
+        scope == Scope.ALL_LINKS || (scope != Scope.NO_LINKS && source.hasMasterRole());
     return isProxied && !source.equals(master)
         ? getProxyPort(new Link(source.id(), master.id()), master.port())
         : master.port();
@@ -58,6 +61,9 @@ public final class ProxyNetwork implements NodeNetwork, AutoCloseable {
 
   @Override
   public List<String> getWorkerArguments(NodeDefinition worker) {
+    if (scope == Scope.MASTER_LINKS_WITH_METRICS) {
+      return List.of("--http-listen=127.0.0.1:" + getHttpPort(worker));
+    }
     if (scope != Scope.ALL_LINKS) {
       return List.of();
     }
@@ -65,6 +71,11 @@ public final class ProxyNetwork implements NodeNetwork, AutoCloseable {
     return List.of(
         "--listen=127.0.0.1:" + port,
         "--advertise=127.0.0.1:" + getProxyPort(new Link(ANY_WORKER, worker.id()), port));
+  }
+
+  /** Returns the port on which {@code worker} serves its metrics. */
+  public int getHttpPort(NodeDefinition worker) {
+    return httpPorts.computeIfAbsent(worker.id(), _ -> LoopbackPorts.findFreePort());
   }
 
   /**

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.keelson.cli.error.CommandException;
 import dev.keelson.examples.JobRunner;
+import dev.keelson.examples.galvor.GalvorInput;
 import dev.keelson.examples.galvor.GalvorJobs;
 import dev.keelson.examples.galvor.NightlyChecks;
 import dev.keelson.storage.ObjectMetadata;
@@ -16,9 +17,12 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Consumer;
 
 /**
  * Verifies a nightly output that is too large for DuckDB: DuckDB recomputes the invoices of a
@@ -39,11 +43,11 @@ public record SampleOracle(JobRunner runner, long targetShipmentCount, long seed
    * @param sampleUri a new directory that the nodes can write and this process can read
    */
   public long verifySample(
-      String inputUri, String outputUri, String sampleUri, Path temporaryDirectory)
+      GalvorInput input, String outputUri, String sampleUri, Path temporaryDirectory)
       throws IOException, SQLException {
-    exportSample(inputUri, outputUri, sampleUri);
-    downloadDirectory(sampleUri, temporaryDirectory);
+    exportSample(input, outputUri, sampleUri);
     try (DuckDbOracle oracle = new DuckDbOracle(temporaryDirectory.resolve(".duckdb"))) {
+      downloadTables(sampleUri, temporaryDirectory, oracle);
       oracle.runNightlyJob(temporaryDirectory);
       long lineCount = (long) oracle.queryNumber("SELECT count(*) FROM out_invoice_lines");
       long wrongLineCount =
@@ -62,19 +66,16 @@ public record SampleOracle(JobRunner runner, long targetShipmentCount, long seed
     }
   }
 
-  private void exportSample(String inputUri, String outputUri, String sampleUri) {
+  private void exportSample(GalvorInput input, String outputUri, String sampleUri) {
     long shipmentCount = new NightlyChecks(runner).countInvoiceLines(outputUri);
     String nightly = GalvorJobs.readScript("nightly.sql");
     String script =
         nightly.substring(0, nightly.indexOf("CREATE VIEW out_"))
             + GalvorJobs.readScript("export-sample.sql");
     runner.runJob(
-        GalvorJobs.createInputRequest(
+        input.createRequest(
             script,
-            inputUri,
             Map.of(
-                "input",
-                inputUri,
                 "output",
                 outputUri,
                 "sample",
@@ -87,17 +88,31 @@ public record SampleOracle(JobRunner runner, long targetShipmentCount, long seed
                 Long.toString(shipmentCount / (EXCLUSION_FACTOR * targetShipmentCount)))));
   }
 
-  private static void downloadDirectory(String directoryUri, Path localDirectory)
-      throws IOException {
+  /** Downloads only committed files, because those of losing attempts are being deleted. */
+  private static void downloadTables(String sampleUri, Path localDirectory, DuckDbOracle oracle)
+      throws IOException, SQLException {
     try (ObjectStores store = new ObjectStores();
         ExecutorService executor = Executors.newFixedThreadPool(16)) {
+      Consumer<Path> download =
+          file ->
+              writeFile(
+                  file,
+                  store
+                      .readObject(sampleUri + "/" + localDirectory.relativize(file))
+                      .orElseThrow());
+      Set<Path> tableDirectories = new TreeSet<>();
+      for (ObjectMetadata object : store.listObjects(sampleUri)) {
+        String name = object.uri().substring(sampleUri.length() + 1);
+        if (name.matches("\\w+/_delta_log/\\d+\\.json")) {
+          download.accept(localDirectory.resolve(name));
+          tableDirectories.add(localDirectory.resolve(Path.of(name).getName(0)));
+        }
+      }
       List<CompletableFuture<Void>> downloads = new ArrayList<>();
-      for (ObjectMetadata object : store.listObjects(directoryUri)) {
-        Path file = localDirectory.resolve(object.uri().substring(directoryUri.length() + 1));
-        Files.createDirectories(requireNonNull(file.getParent()));
-        downloads.add(
-            CompletableFuture.runAsync(
-                () -> writeFile(file, store.readObject(object.uri()).orElseThrow()), executor));
+      for (Path tableDirectory : tableDirectories) {
+        for (Path file : oracle.listDeltaFiles(tableDirectory)) {
+          downloads.add(CompletableFuture.runAsync(() -> download.accept(file), executor));
+        }
       }
       downloads.forEach(CompletableFuture::join);
     }
@@ -105,6 +120,7 @@ public record SampleOracle(JobRunner runner, long targetShipmentCount, long seed
 
   private static void writeFile(Path file, byte[] content) {
     try {
+      Files.createDirectories(requireNonNull(file.getParent()));
       Files.write(file, content);
     } catch (IOException e) {
       throw new UncheckedIOException(e);

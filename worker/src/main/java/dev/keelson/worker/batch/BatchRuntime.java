@@ -122,7 +122,7 @@ public final class BatchRuntime implements AutoCloseable {
     diskMonitor =
         new DiskMonitor(
             services.directory(),
-            () -> outputs.getStoredBytes() + broadcasts.getFileBytes() + splitter.getFileBytes(),
+            this::getDiskBytes,
             deletionLoop,
             usage ->
                 services
@@ -131,6 +131,10 @@ public final class BatchRuntime implements AutoCloseable {
                         () ->
                             reportSender.accept(
                                 BatchReport.newBuilder().setDiskUsage(usage).build())));
+  }
+
+  private long getDiskBytes() {
+    return outputs.getStoredBytes() + broadcasts.getFileBytes() + splitter.getFileBytes();
   }
 
   public ConnectionAcceptor getShuffleAcceptor() {
@@ -182,10 +186,15 @@ public final class BatchRuntime implements AutoCloseable {
         Map.of(),
         server.getServedBytes());
     page.addCounter(
-        "keelson_shuffle_splits_total",
-        "Partitions split into sub-partitions",
+        "keelson_shuffle_requests_total",
+        "Requests sent to other workers",
         Map.of(),
-        splitter.getSplitCount());
+        fetcher.getRequestCount());
+    page.addGauge(
+        "keelson_worker_disk_bytes",
+        "Task outputs, broadcasts and split partitions on the local disk",
+        getDiskBytes());
+    splitter.addMetrics(page);
   }
 
   public void handleCommand(BatchCommand command) {

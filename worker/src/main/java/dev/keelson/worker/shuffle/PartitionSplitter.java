@@ -2,10 +2,13 @@ package dev.keelson.worker.shuffle;
 
 import dev.keelson.columnar.MemoryBudget;
 import dev.keelson.protocol.control.StageKey;
+import dev.keelson.protocol.http.MetricsPage;
 import dev.keelson.protocol.plan.SubPartitioning;
 import dev.keelson.protocol.shuffle.SliceRead;
 import dev.keelson.worker.runtime.TaskThread;
 import dev.keelson.worker.runtime.WorkerServices;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -80,6 +83,8 @@ public final class PartitionSplitter implements AutoCloseable {
   private volatile Set<String> activeJobIds = Set.of();
   private final AtomicLong progressCount = new AtomicLong();
   private final AtomicLong splitCount = new AtomicLong();
+  private final AtomicLong splitNanos = new AtomicLong();
+  private final AtomicLong splitCpuNanos = new AtomicLong();
 
   // This splitter's monitor guards the map, and each split's `unreadIndexes` and `idleTickCount`.
   private final Map<SplitKey, Split> splits = new HashMap<>();
@@ -132,9 +137,22 @@ public final class PartitionSplitter implements AutoCloseable {
     return progressCount.get();
   }
 
-  /** Returns the number of splits that this worker has started. */
-  public long getSplitCount() {
-    return splitCount.get();
+  public void addMetrics(MetricsPage page) {
+    page.addCounter(
+        "keelson_shuffle_splits_total",
+        "Partitions split into sub-partitions",
+        Map.of(),
+        splitCount.get());
+    page.addCounter(
+        "keelson_shuffle_split_seconds_total",
+        "Time from the first read of a partition until it was split",
+        Map.of(),
+        splitNanos.get() / 1e9);
+    page.addCounter(
+        "keelson_shuffle_split_cpu_seconds_total",
+        "CPU time of the splits",
+        Map.of(),
+        splitCpuNanos.get() / 1e9);
   }
 
   public synchronized long getFileBytes() {
@@ -226,7 +244,10 @@ public final class PartitionSplitter implements AutoCloseable {
           if (sharesCore.getAsBoolean()) {
             ((TaskThread) Thread.currentThread()).lowerPriority();
           }
+          ThreadMXBean clock = ManagementFactory.getThreadMXBean();
+          long startNanos = clock.getCurrentThreadCpuTime();
           job.run();
+          splitCpuNanos.addAndGet(clock.getCurrentThreadCpuTime() - startNanos);
         });
   }
 
@@ -275,10 +296,12 @@ public final class PartitionSplitter implements AutoCloseable {
           new ChunkStore(
               estimatedBytes <= MAX_MEMORY_SPLIT_BYTES ? availableMemoryBytes : new AtomicLong(),
               services.temporaryDirectory().resolve("split-" + splitCount.incrementAndGet()));
+      long startNanos = System.nanoTime();
       this.result =
           CompletableFuture.supplyAsync(
                   () -> outputs.selectData(unsplitRead, selection), PartitionSplitter.this::execute)
-              .thenCompose(partition -> splitPartition(read, partition));
+              .thenCompose(partition -> splitPartition(read, partition))
+              .whenComplete((_, _) -> splitNanos.addAndGet(System.nanoTime() - startNanos));
     }
 
     private CompletableFuture<SliceData> splitPartition(SliceRead read, SliceData partition) {
