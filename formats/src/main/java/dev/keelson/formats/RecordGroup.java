@@ -117,6 +117,15 @@ public final class RecordGroup {
     }
   }
 
+  /** Marks the records as malformed that are so in {@code other}, which has as many. */
+  public void copyErrors(RecordGroup other) {
+    for (int index = other.findMalformedRecord(0);
+        index < recordCount;
+        index = other.findMalformedRecord(index + 1)) {
+      addError(index, 0, other.getError(index));
+    }
+  }
+
   /** Returns the index of the first malformed record from {@code startIndex} on, or the count. */
   public int findMalformedRecord(int startIndex) {
     int index = hasErrors ? startIndex : recordCount;

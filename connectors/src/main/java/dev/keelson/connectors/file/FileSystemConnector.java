@@ -16,6 +16,7 @@ import dev.keelson.connectors.file.monitor.MonitoredDirectory;
 import dev.keelson.connectors.file.monitor.MonitoredPath;
 import dev.keelson.formats.FileFormat;
 import dev.keelson.formats.csv.CsvFormat;
+import dev.keelson.formats.json.JsonFormat;
 import dev.keelson.formats.json.JsonLinesFormat;
 import dev.keelson.formats.parquet.ParquetFormat;
 import dev.keelson.formats.text.TextFiles;
@@ -132,7 +133,10 @@ public final class FileSystemConnector implements Connector {
       MonitoredPath path = MonitoredPath.parseOptions(options, store, json.getFiles());
       options.rejectUnknownOptions();
       return new MonitoredDirectory(
-          path, TableColumns.getDeclaredColumns(table), table.getPartitionColumnsList());
+          path,
+          json.getRecordFormat(),
+          TableColumns.getDeclaredColumns(table),
+          table.getPartitionColumnsList());
     }
     options.rejectUnknownOptions();
     FileTableSource source =
@@ -185,7 +189,7 @@ public final class FileSystemConnector implements Connector {
 
   @Override
   public void validateSubmittedSink(SinkDefinition sink) {
-    JsonLinesFormat.validateWrittenOptions(sink.getTable());
+    JsonFormat.validateWrittenOptions(sink.getTable());
     // The new directory would hide the files that the pattern has matched.
     if (Connectors.getPath(sink.getTable()).contains("*")) {
       throw new KeelsonException(
@@ -262,7 +266,12 @@ public final class FileSystemConnector implements Connector {
                   : TableLayout.createLayout(table).getStoredColumns());
       case "json" ->
           new JsonLinesFormat(store, options, TypeCodec.decodeFields(table.getColumnsList()));
-      default -> ParquetFormat.createFormat(store, options);
+      default -> {
+        ParquetFormat format = ParquetFormat.createFormat(store, options);
+        yield table.getColumnsCount() == 0
+            ? format
+            : format.withDeclaredColumns(TypeCodec.decodeFields(table.getColumnsList()));
+      }
     };
   }
 }

@@ -161,7 +161,7 @@ final class KafkaBoundedSource implements TableSource.Copied, VersionedSource {
                   BoundedScanOptions.ON_PARTIAL_TRANSACTION));
     }
     return KafkaCopy.View.newBuilder()
-        .setTable(definition.toBuilder().clearOptions())
+        .setTable(RecordLayout.retainValueRowPath(definition))
         .putAllStartOffsets(startOffsets)
         .putAllEndOffsets(OffsetSelector.indexOffsets(end.get().offsets()))
         .addAllMovableStartPartitions(listMovableStartPartitions(startOffsets.keySet()))

@@ -16,7 +16,7 @@ import dev.keelson.connectors.kafka.metadata.StreamScanOptions;
 import dev.keelson.connectors.kafka.metadata.TopicSet;
 import dev.keelson.connectors.write.ColumnConstraints;
 import dev.keelson.formats.debezium.DebeziumFormat;
-import dev.keelson.formats.json.JsonLinesFormat;
+import dev.keelson.formats.json.JsonFormat;
 import dev.keelson.formats.protobuf.ProtobufFormat;
 import dev.keelson.protocol.connector.KafkaRange;
 import dev.keelson.protocol.plan.FieldDescriptor;
@@ -309,7 +309,7 @@ public sealed class KafkaConnector implements Connector permits UpsertKafkaConne
   @Override
   public void validateSubmittedSink(SinkDefinition sink) {
     TableDefinition table = sink.getTable();
-    JsonLinesFormat.validateWrittenOptions(table);
+    JsonFormat.validateWrittenOptions(table);
     if (sink.getOmittedColumnsCount() > 0) {
       throw new KeelsonException(
           ErrorCode.UNSUPPORTED,

@@ -150,6 +150,18 @@ class JsonDecoderTest {
             .isInstanceOf(KeelsonException.class);
         continue;
       }
+      if (!expected.has("name")
+          && expected
+              .propertyStream()
+              .anyMatch(
+                  member ->
+                      member
+                          .getKey()
+                          .matches("(?!name$|namE$)[. -]*n[. -]*a[. -]*m[. -]*[eE][. -]*"))) {
+        assertThatThrownBy(() -> decode(decoder, record), "%s", record)
+            .hasMessageContaining("but one named");
+        continue;
+      }
       decode(decoder, record);
       assertThat(flushRows(decoder, columns))
           .as(record)

@@ -49,6 +49,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Reads Parquet files whose schemas differ from each other or from the declared one. */
@@ -69,6 +70,38 @@ class ParquetSchemaTest {
     assertThat(readColumn(source, 1)).hasSize(40);
     source.requireCompleteSchema();
     assertFailure(ErrorCode.SCHEMA_MISMATCH, () -> readColumn(source, 1), "tax");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '~',
+      value = {
+        "1 AS feeCents | one named 'feeCents'",
+        "1 AS fee_cents, [{'depotId': 1}] AS stops | one named 'depotId'",
+        "{'fee_cents': 1} AS payload | its field 'payload' has one"
+      })
+  void refusesFileThatHasDeclaredFieldElsewhere(String selectList, String expectedFragment)
+      throws SQLException {
+    DataType stop =
+        new DataType(TypeKind.ROW, 0, 0, List.of(new Field("depot_id", DataType.INTEGER)));
+    TableDefinition table =
+        TestTables.defineFiles(
+            List.of(
+                new Field("fee_cents", DataType.INTEGER),
+                new Field("stops", DataType.ofArray(stop))),
+            directory,
+            "parquet");
+    writeFile("1", "SELECT 1 AS fee_cents, [{'depot_id': 1}] AS stops");
+    writeFile("2", "SELECT 1 AS other");
+    assertThat(new TestTables(directory).readRows(table)).hasSize(2);
+
+    writeFile("3", "SELECT " + selectList);
+
+    assertFailure(
+        ErrorCode.SCHEMA_MISMATCH,
+        () -> new TestTables(directory).readRows(table),
+        expectedFragment);
   }
 
   @Test

@@ -257,7 +257,22 @@ class TextVariantsTest {
       })
   void refusesEnvelope(String text) {
     assertRefusal("UNNEST", "1.json", text, List.of(ID));
-    assertThat(readText("1.json", text + "\n{'id':5}", List.of(ID))).endsWith("[5]]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"{'data':{'id':1}}", "{'_id':1}"})
+  void refusesMisplacedColumnAmongPlainRecords(String record) {
+    assertRefusal("line 2: ", "1.json", "{'id':5}\n" + record, List.of(ID));
+  }
+
+  @Test
+  void readsRowsInEnvelopes() {
+    assertThat(readText("1.json", "{'schema':null,'payload':{'id':1}}\n{'id':2}", List.of(ID)))
+        .isEqualTo("[[1], [2]]");
+    assertThat(
+            readText(
+                "1.json", "[{'data':{'id':1}},{'data':{}}]", List.of(ID), "json.row-path", "data"))
+        .isEqualTo("[[1], [null]]");
   }
 
   @ParameterizedTest
@@ -391,8 +406,8 @@ class TextVariantsTest {
   void refusesFileThatHasColumnOnlyInNestedValues(String line) {
     assertRefusal("UNNEST", "1.json", line.repeat(2), List.of(ID, DEPOT));
     assertRefusal("UNNEST", "2.json", "{'id':5}", List.of(ID, DEPOT));
-    Field ownField = new Field(line.contains("page") ? "page" : "op", DataType.VARCHAR);
-    assertThat(readText("2.json", "{'id':5}", List.of(ID, ownField))).endsWith("[5, null]]");
+    Field envelope = new Field(line.contains("page") ? "data" : "after", DataType.VARCHAR);
+    assertThat(readText("2.json", "{'id':5}", List.of(ID, envelope))).endsWith("[5, null]]");
   }
 
   @ParameterizedTest

@@ -187,6 +187,68 @@ class KafkaFormatsTest {
   }
 
   @Test
+  void readsJsonRowsInEnvelopes() {
+    String envelope = "{\"schema\":{\"type\":\"struct\"},\"payload\":%s}";
+    for (int id = 1; id <= 2; id++) {
+      sendRecord(
+          null, envelope.formatted("{\"data\":{\"id\":%d,\"depot\":\"Oslo\"}}".formatted(id)));
+    }
+    producer.flush();
+    TableDefinition table = defineTable("value.format", "json", "value.json.row-path", "data");
+    List<List<Object>> expectedRows = List.of(List.of(1L, "Oslo"), List.of(2L, "Oslo"));
+
+    try (StreamReader reader = openReader(table, getStartPositions(table))) {
+      pollUntil(reader, () -> rows.size() + errors.size() == 2);
+    }
+
+    assertThat(rows).isEqualTo(expectedRows);
+    assertThat(readBoundedRows(table)).isEqualTo(expectedRows);
+    TestTables.assertFailure(
+        ErrorCode.MALFORMED_INPUT,
+        () -> readBoundedRows(defineTable()),
+        "'json.row-path' = 'data'");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '~',
+      value = {
+        "{'name': '_id', 'type': 'long'} | one named '_id'",
+        "{'name': 'after', 'type': {'type': 'record', 'name': 'Row', 'fields': [{'name': 'id', 'type': 'long'}]}} | its field 'after' has one"
+      })
+  void refusesAvroRecordThatHasColumnElsewhere(String field, String expectedFragment)
+      throws IOException {
+    try (SchemaRegistryMock registry = new SchemaRegistryMock()) {
+      String schema = "{'type': 'record', 'name': 'Scan', 'fields': [%s]}".formatted(field);
+      registry.addResponse("/schemas/ids/1", Map.of("schema", schema.replace('\'', '"')));
+      sendValues(topic, "\0\0\0\0\1\2");
+      TableDefinition table =
+          defineTable(
+              "format",
+              "avro-confluent",
+              "avro-confluent.url",
+              registry.getUrl(),
+              "avro-confluent.basic-auth.user-info",
+              SchemaRegistryMock.USER_INFO);
+
+      TestTables.assertFailure(
+          ErrorCode.MALFORMED_INPUT, () -> readBoundedRows(table), expectedFragment);
+    }
+  }
+
+  @Test
+  void refusesChangeEventThatHasColumnUnderSimilarName() {
+    sendValues(
+        topic, "{\"op\":\"c\",\"source\":{\"lsn\":1},\"after\":{\"id\":1,\"_depot\":\"Oslo\"}}");
+    TableDefinition table = defineDebeziumTable();
+
+    readRecords(table, getStartPositions(table), 1);
+
+    assertThat(errors).singleElement().asString().contains("one named '_depot'");
+  }
+
+  @Test
   void resolvesRecordsOfAUnionByNameAndReferencesToTwoVersions() throws IOException {
     String payment = "{'type': 'record', 'name': '%s', 'fields': [%s]}";
     String scan =

@@ -305,6 +305,21 @@ class KafkaUpsertReadTest {
   }
 
   /** Sends changes outside transactions, and in the transactions of two producers. */
+  @Test
+  void selectsLatestRowsInEnvelopes() throws Exception {
+    String envelope = "{\"schema\":{\"type\":\"struct\"},\"payload\":%s}";
+    createTopic("delete");
+    for (long id : new long[] {1, 2, 1}) {
+      sendRecord(0, "other", envelope.formatted("{\"data\":%s}".formatted(formatRow(id, 5))));
+    }
+    sendRecord(0, envelope.formatted("{\"id\":2}"), null);
+
+    assertThat(
+            tables.readRows(
+                declareWithKey().toBuilder().putOptions("json.row-path", "data").build()))
+        .containsExactly(List.of(1L, 5L));
+  }
+
   private final class RandomChanges implements AutoCloseable {
     private final Random random;
     private final List<Change> log = new ArrayList<>();

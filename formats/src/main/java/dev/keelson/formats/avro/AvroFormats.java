@@ -2,6 +2,7 @@ package dev.keelson.formats.avro;
 
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.Field;
+import dev.keelson.formats.DeclaredFields;
 import dev.keelson.formats.RecordFormat;
 import dev.keelson.formats.text.TextValues;
 import dev.keelson.formats.value.BinaryInput;
@@ -38,7 +39,12 @@ public final class AvroFormats {
         SchemaRegistry.parseOptions(options, prefix, SchemaRegistry.SchemaType.AVRO);
     Schema readerSchema = parseSchemaOption(options, prefix + "schema", columns).orElse(null);
     return readColumns ->
-        new ConfluentDecoder(registry, readerSchema, readColumns, options.hasFormerValues());
+        new ConfluentDecoder(
+            registry,
+            readerSchema,
+            new DeclaredFields(columns),
+            readColumns,
+            options.hasFormerValues());
   }
 
   private static Optional<Schema> parseSchemaOption(
@@ -116,7 +122,9 @@ public final class AvroFormats {
 
     PlainDecoder(Schema schema, List<Field> columns, boolean hasFormerValues) {
       super(columns, hasFormerValues);
-      reader = AvroReaders.createRecordReader(schema, null, columns, getSinks());
+      reader =
+          AvroReaders.createRecordReader(
+              schema, null, new DeclaredFields(columns), columns, getSinks());
     }
 
     @Override

@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.collect.Lists;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.TypeKind;
+import dev.keelson.formats.DeclaredFields;
+import dev.keelson.formats.StoredField;
 import dev.keelson.formats.io.BufferPool;
 import dev.keelson.formats.text.TextValues;
 import dev.keelson.formats.value.BinaryInput;
@@ -40,11 +42,13 @@ final class AvroReaders {
 
   /**
    * Matches the fields of a record with {@code columns} by name or alias. A column without a field
-   * has its default in {@code readerSchema}, or is NULL.
+   * has its default in {@code readerSchema}, or is NULL. The record is malformed if such a column
+   * has a field with a similar name.
    */
   static AvroReader createRecordReader(
       Schema writerSchema,
       @Nullable Schema readerSchema,
+      DeclaredFields declaredColumns,
       List<Field> columns,
       List<ValueSink> sinks) {
     List<Schema.Field> fields = writerSchema.getFields();
@@ -56,10 +60,16 @@ final class AvroReaders {
       String name = columns.get(index).name();
       Schema.Field readerField =
           readerSchema == null ? null : findField(readerSchema, List.of(name));
-      List<String> names = new ArrayList<>(List.of(name));
-      names.addAll(readerField == null ? List.of() : readerField.aliases());
-      Schema.Field field = findField(writerSchema, names);
+      Schema.Field field = findWriterField(writerSchema, readerSchema, name);
       if (field == null) {
+        for (Schema.Field other : fields) {
+          if (declaredColumns.isSimilarName(name, other.name())) {
+            return _ -> {
+              throw TextValues.createRecordError(
+                  DeclaredFields.describeSimilarName(name, other.name()));
+            };
+          }
+        }
         steps.add(createDefaultReader(readerField, sinks.get(index)));
         continue;
       }
@@ -76,6 +86,49 @@ final class AvroReaders {
       for (AvroReader reader : readers) {
         reader.readValue(input);
       }
+    };
+  }
+
+  private static Schema.@Nullable Field findWriterField(
+      Schema writerSchema, @Nullable Schema readerSchema, String name) {
+    Schema.Field readerField = readerSchema == null ? null : findField(readerSchema, List.of(name));
+    List<String> names = new ArrayList<>(List.of(name));
+    names.addAll(readerField == null ? List.of() : readerField.aliases());
+    return findField(writerSchema, names);
+  }
+
+  /** Describes a field of {@code writerSchema} that holds the row, if there is one. */
+  static Optional<String> findEnvelopeError(
+      Schema writerSchema,
+      @Nullable Schema readerSchema,
+      DeclaredFields declaredColumns,
+      List<Field> columns) {
+    return declaredColumns
+        .findEnvelope(
+            columns.stream()
+                .filter(
+                    column -> findWriterField(writerSchema, readerSchema, column.name()) == null)
+                .toList(),
+            listStoredFields(writerSchema, DeclaredFields.MAX_ENVELOPE_DEPTH))
+        .map(DeclaredFields.Envelope::describeError);
+  }
+
+  /** A schema can be recursive, so only {@code depth} levels below its fields are listed. */
+  private static List<StoredField> listStoredFields(Schema schema, int depth) {
+    return switch (schema.getType()) {
+      case RECORD ->
+          Lists.transform(
+              schema.getFields(),
+              field ->
+                  new StoredField(
+                      field.name(),
+                      depth == 0 ? List.of() : listStoredFields(field.schema(), depth - 1)));
+      case UNION ->
+          schema.getTypes().stream()
+              .flatMap(branch -> listStoredFields(branch, depth).stream())
+              .toList();
+      case ARRAY -> listStoredFields(schema.getElementType(), depth);
+      default -> List.of();
     };
   }
 
@@ -273,7 +326,12 @@ final class AvroReaders {
   private static AvroReader createRowReader(
       Schema schema, @Nullable Schema readerSchema, ValueSink sink) {
     AvroReader fields =
-        createRecordReader(schema, readerSchema, sink.getType().fields(), sink.listChildren());
+        createRecordReader(
+            schema,
+            readerSchema,
+            new DeclaredFields(sink.getType().fields()),
+            sink.getType().fields(),
+            sink.listChildren());
     return input -> {
       fields.readValue(input);
       sink.writeComponents();

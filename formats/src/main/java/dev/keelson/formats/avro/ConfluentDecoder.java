@@ -1,6 +1,7 @@
 package dev.keelson.formats.avro;
 
 import dev.keelson.columnar.Field;
+import dev.keelson.formats.DeclaredFields;
 import dev.keelson.formats.text.TextValues;
 import dev.keelson.formats.value.BinaryInput;
 import dev.keelson.formats.value.SequentialDecoder;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** Decodes records that are the byte 0, a big-endian schema id and an Avro value. */
 final class ConfluentDecoder extends SequentialDecoder {
   private final @Nullable Schema readerSchema;
+  private final DeclaredFields declaredColumns;
   private final List<Field> columns;
   private final BinaryInput input = new BinaryInput();
   private final SchemaCache<AvroReader> readers;
@@ -20,10 +22,12 @@ final class ConfluentDecoder extends SequentialDecoder {
   ConfluentDecoder(
       SchemaRegistry registry,
       @Nullable Schema readerSchema,
+      DeclaredFields declaredColumns,
       List<Field> columns,
       boolean hasFormerValues) {
     super(columns, hasFormerValues);
     this.readerSchema = readerSchema;
+    this.declaredColumns = declaredColumns;
     this.columns = columns;
     readers = new SchemaCache<>(registry, this::parseSchema, ConfluentDecoder::createFailingReader);
   }
@@ -55,7 +59,12 @@ final class ConfluentDecoder extends SequentialDecoder {
           branches[AvroSkipper.checkIndex(record.readZigzag(), branches.length)].readValue(record);
     }
     return schema.getType() == Schema.Type.RECORD
-        ? AvroReaders.createRecordReader(schema, readerSchema, columns, getSinks())
+        ? AvroReaders.findEnvelopeError(schema, readerSchema, declaredColumns, columns)
+            .map(ConfluentDecoder::createFailingReader)
+            .orElseGet(
+                () ->
+                    AvroReaders.createRecordReader(
+                        schema, readerSchema, declaredColumns, columns, getSinks()))
         : createFailingReader(
             "the Avro value has the type %s; expected a record"
                 .formatted(schema.getType().getName()));

@@ -14,9 +14,13 @@ import dev.keelson.columnar.Field;
 import dev.keelson.columnar.text.Excerpts;
 import dev.keelson.columnar.text.FastValueParser;
 import dev.keelson.columnar.text.JsonScanner;
+import dev.keelson.formats.DeclaredFields;
+import dev.keelson.formats.json.FieldEncoding;
+import dev.keelson.formats.json.MemberLocator;
 import dev.keelson.formats.text.TextValues;
 import dev.keelson.formats.value.SequentialDecoder;
 import dev.keelson.formats.value.ValueSink;
+import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.spi.ChangePosition;
 import dev.keelson.spi.Changelog;
@@ -94,6 +98,7 @@ final class DebeziumDecoder extends SequentialDecoder {
     columnNames = columns.stream().map(Field::name).toList();
     before = new MemberLocator(columnNames);
     after = new MemberLocator(columnNames);
+    after.setDeclaredFields(new DeclaredFields(TypeCodec.decodeFields(table.getColumnsList())));
     sourceFields =
         Stream.concat(
                 Stream.of("ts_ms", "sequence", "txId", "db", "schema", "table"),
@@ -322,6 +327,9 @@ final class DebeziumDecoder extends SequentialDecoder {
     if (!envelope.hasObject(bytes, rowField)) {
       throw TextValues.createRecordError(
           "the member '%s' is no object".formatted(ENVELOPE_FIELDS.get(rowField)));
+    }
+    if (kind != Changelog.DELETION) {
+      after.checkSimilarNames();
     }
     for (int index : keyIndexes) {
       if (!(kind == Changelog.DELETION ? before : after).hasValue(bytes, index)) {

@@ -7,6 +7,7 @@ import dev.keelson.columnar.Field;
 import dev.keelson.columnar.TypeKind;
 import dev.keelson.formats.RecordDecoder;
 import dev.keelson.formats.RecordFormat;
+import dev.keelson.formats.json.FieldEncoding;
 import dev.keelson.formats.text.TextValues;
 import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.spi.TableOptions;

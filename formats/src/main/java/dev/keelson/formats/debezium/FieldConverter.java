@@ -9,21 +9,19 @@ import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.TypeKind;
-import dev.keelson.columnar.ValueText;
 import dev.keelson.columnar.text.ByteSearch;
 import dev.keelson.columnar.text.Excerpts;
 import dev.keelson.columnar.text.FastValueParser;
 import dev.keelson.columnar.text.JsonScanner;
+import dev.keelson.formats.json.FieldEncoding;
 import dev.keelson.formats.json.JsonDecoder;
+import dev.keelson.formats.json.MemberLocator;
 import dev.keelson.formats.text.TextValues;
 import dev.keelson.formats.text.ValueParser;
 import dev.keelson.formats.value.ValueSink;
 import dev.keelson.spi.Changelog;
 import java.math.BigDecimal;
 import java.math.BigInteger;
-import java.time.DateTimeException;
-import java.time.LocalDate;
-import java.time.LocalDateTime;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.HexFormat;
@@ -50,6 +48,7 @@ final class FieldConverter {
   private static final List<String> VARIABLE_SCALE_FIELDS = List.of("scale", "value");
 
   private final ValueSink sink;
+  private final String columnName;
   private final DataType type;
   private final String optionPrefix;
   private final ValueParser parser;
@@ -68,6 +67,7 @@ final class FieldConverter {
     encoding = format.getDeclaredEncoding(column);
     optionPrefix = format.getOptionPrefix();
     binaryMode = format.findBinaryMode();
+    columnName = column.name();
     type = column.type();
     keepsEncodedText = format.keepsEncodedText();
     lacksPlaceholder = encoding.lacksPlaceholder(type);
@@ -189,31 +189,11 @@ final class FieldConverter {
     }
     if (!encoding.hasEncodedValue()) {
       sink.writeStoredBytes(bytes, start, end);
-    } else if (encoding.timeUnit() instanceof TimeUnit unit) {
-      sink.writeObject(formatTime(bytes, start, end, unit));
+    } else if (encoding.timeUnit() != null) {
+      sink.writeObject(encoding.formatTime(columnName, bytes, start, end));
     } else {
       convertVariableScale(bytes, start);
     }
-  }
-
-  private String formatTime(byte[] bytes, int start, int end, TimeUnit unit) {
-    long count = MemberLocator.parseInteger(bytes, start, end);
-    if (count == FastValueParser.FAILED) {
-      throw sink.createTypeError(Excerpts.getExcerpt(new String(bytes, start, end - start, UTF_8)));
-    }
-    try {
-      LocalDateTime time = LocalDate.EPOCH.atStartOfDay().plus(count, unit.toChronoUnit());
-      boolean isTimeOfDay = encoding.schemaName().endsWith("Time");
-      if (!isTimeOfDay || time.toLocalDate().equals(LocalDate.EPOCH)) {
-        return ValueText.formatValue(
-            unit == TimeUnit.DAYS ? time.toLocalDate() : isTimeOfDay ? time.toLocalTime() : time);
-      }
-    } catch (DateTimeException | ArithmeticException _) {
-      // The count is reported below.
-    }
-    throw sink.createError(
-        "%d is outside the range of %s; declare the column as BIGINT"
-            .formatted(count, encoding.schemaName()));
   }
 
   /** The array has valid syntax. */

@@ -3,6 +3,7 @@ package dev.keelson.formats.debezium;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.keelson.columnar.ByteWriter;
+import dev.keelson.formats.json.MemberLocator;
 import dev.keelson.formats.text.TextValues;
 import dev.keelson.spi.ChangePosition;
 import java.io.IOException;

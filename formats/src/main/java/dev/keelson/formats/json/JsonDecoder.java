@@ -4,11 +4,13 @@ import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.text.JsonScanner;
+import dev.keelson.formats.DeclaredFields;
 import dev.keelson.formats.RecordDecoder;
 import dev.keelson.formats.RecordGroup;
 import dev.keelson.formats.text.BatchParser;
 import dev.keelson.formats.text.TextValues;
 import dev.keelson.spi.read.FieldPath;
+import dev.keelson.spi.read.ReaderWarnings;
 import java.util.List;
 import java.util.Set;
 
@@ -19,22 +21,36 @@ import java.util.Set;
  * columns. See journal/json-decoder.md.
  *
  * <p>A missing field is NULL, and the last of repeated fields counts. A field in another letter
- * case counts only in an object without the exact name. Not thread-safe.
+ * case counts only in an object without the exact name. A record is malformed if it has a missing
+ * field under a similar name or in an envelope; see {@link DeclaredFields}. Not thread-safe.
  */
 public final class JsonDecoder implements RecordDecoder {
+  /** After so many records, a column that none of them has had gives a warning. */
+  private static final int WARNING_RECORD_COUNT = 1000;
+
   private final List<Field> columns;
+  private final RowExtractor extractor;
+  private final RecordShapes shapes;
   private final BatchParser batch;
   private final ObjectScanner scanner;
   private final GroupScanner groupScanner;
   private final byte[] followingBytes = new byte[RecordGroup.MAX_RECORD_COUNT];
   private final RecordGroup singleRecord = new RecordGroup();
   private Set<FieldPath> unreadFields = Set.of();
-  private boolean hasRecords;
+  private long recordCount;
+  private boolean hasReportedColumns;
 
+  /** Decodes a table that has only {@code columns}, and the default options. */
   public JsonDecoder(List<Field> columns) {
+    this(JsonFormat.createDefaultFormat(columns), columns);
+  }
+
+  JsonDecoder(JsonFormat format, List<Field> columns) {
+    extractor = new RowExtractor(format, columns);
+    shapes = new RecordShapes(format, columns);
     this.columns = columns;
     batch = new BatchParser(columns);
-    scanner = ObjectScanner.createForRecords(columns);
+    scanner = ObjectScanner.createForRecords(columns, format.getDeclaredColumns());
     groupScanner = new GroupScanner(scanner);
   }
 
@@ -50,8 +66,20 @@ public final class JsonDecoder implements RecordDecoder {
    * @throws KeelsonException with {@code MALFORMED_INPUT}, after which decoding may continue
    */
   public void decodeRecord(byte[] bytes, int start, int end) {
+    decodeSingleRecord(bytes, start, end, false);
+  }
+
+  /** Like {@link #decodeRecord}, for a record key, to which the row path does not apply. */
+  public void decodeTombstoneKey(byte[] bytes, int start, int end) {
+    decodeSingleRecord(bytes, start, end, true);
+  }
+
+  private void decodeSingleRecord(byte[] bytes, int start, int end, boolean isTombstoneKey) {
     singleRecord.resetRecords(bytes);
     singleRecord.addRecord(start, end);
+    if (isTombstoneKey) {
+      singleRecord.markTombstoneKey();
+    }
     decodeRecords(singleRecord);
     if (singleRecord.findMalformedRecord(0) == 0) {
       throw TextValues.createRecordError(singleRecord.getError(0));
@@ -60,10 +88,35 @@ public final class JsonDecoder implements RecordDecoder {
 
   @Override
   public void decodeRecords(RecordGroup records) {
-    hasRecords = true;
+    recordCount += records.getRecordCount();
     records.ensurePadding();
+    RecordGroup rows = extractor.extractRows(records);
+    decodeRows(rows);
+    if (rows != records) {
+      records.copyErrors(rows);
+    }
+    if (recordCount >= WARNING_RECORD_COUNT) {
+      reportUnmatchedColumns();
+    }
+  }
+
+  /** Warns, once, of the columns that may be misspelled because no record has had them. */
+  void reportUnmatchedColumns() {
+    if (hasReportedColumns) {
+      return;
+    }
+    hasReportedColumns = true;
+    for (String name : scanner.listUnmatchedFields()) {
+      ReaderWarnings.reportWarning(
+          "Column %s is NULL in the first records that a task has read, because none has a field of that name. They have undeclared fields, so check the column's name"
+              .formatted(name));
+    }
+  }
+
+  private void decodeRows(RecordGroup records) {
     try {
       scanRecords(records);
+      refuseEnvelopes(records);
       scanner.convertValues(records);
       for (int index = 0; index < records.getRecordCount(); ) {
         int malformedIndex = records.findMalformedRecord(index);
@@ -95,9 +148,9 @@ public final class JsonDecoder implements RecordDecoder {
     }
   }
 
-  /** Returns whether records were decoded, and none of them had one of the columns. */
+  /** Returns whether records were decoded, and none had an envelope or one of the columns. */
   boolean hasOnlyUnmatchedRecords() {
-    return hasRecords && !scanner.hasMatchedField();
+    return recordCount > 0 && !extractor.hasRemovedEnvelope() && !scanner.hasMatchedField();
   }
 
   private void scanRecords(RecordGroup records) {
@@ -114,6 +167,18 @@ public final class JsonDecoder implements RecordDecoder {
         checkTrailingText(records, index);
       }
       bytes[records.getEnd(index)] = followingBytes[index];
+    }
+  }
+
+  /** The slot of a record is its index. */
+  private void refuseEnvelopes(RecordGroup records) {
+    for (int index = 0; (index = scanner.findPossibleEnvelope(index)) >= 0; index++) {
+      int start = records.getStart(index);
+      if (records.findMalformedRecord(index) != index
+          && shapes.findError(records.getBytes(), start, records.getEnd(index)).orElse(null)
+              instanceof String reason) {
+        records.addError(index, start, reason);
+      }
     }
   }
 

@@ -8,16 +8,17 @@ import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.MemoryReservation;
 import dev.keelson.columnar.text.ByteSearch;
+import dev.keelson.formats.DeclaredFields;
 import dev.keelson.formats.FileFormat;
 import dev.keelson.formats.FileRange;
 import dev.keelson.formats.FileRead;
 import dev.keelson.formats.FormatWriter;
+import dev.keelson.formats.MissingOptionException;
 import dev.keelson.formats.RangeFilter;
 import dev.keelson.formats.event.EventDecoder;
 import dev.keelson.formats.text.TextFiles;
 import dev.keelson.formats.text.TextInput;
 import dev.keelson.formats.text.TextValues;
-import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.spi.TableOptions;
 import dev.keelson.spi.read.ScanConsumer;
 import dev.keelson.spi.read.SplitReader;
@@ -33,8 +34,6 @@ import java.util.regex.Pattern;
  * or has indented objects, is read whole by its first range.
  */
 public final class JsonLinesFormat implements FileFormat {
-  private static final String TIMESTAMP_FORMAT = "json.timestamp-format.standard";
-
   private static final int MAX_RECORD_BYTES = 16 << 20;
 
   private static final int HEAD_BYTES = 1024;
@@ -48,36 +47,16 @@ public final class JsonLinesFormat implements FileFormat {
 
   private final TextFiles files;
   private final List<Field> tableColumns;
+  private final JsonFormat recordFormat;
 
   public JsonLinesFormat(ObjectStore store, TableOptions options, List<Field> tableColumns) {
     this.tableColumns = tableColumns;
     files = new TextFiles(store, options, MAX_RECORD_BYTES);
-    acceptOptions(options);
+    recordFormat = JsonFormat.parseFileOptions(options, tableColumns);
   }
 
-  /** Accepts Flink's timestamp option. The decoder reads both of its formats. */
-  public static void acceptOptions(TableOptions options) {
-    acceptOptions(options, "");
-  }
-
-  /** Like {@link #acceptOptions(TableOptions)}, for keys that start with {@code prefix}. */
-  public static void acceptOptions(TableOptions options, String prefix) {
-    options.getChoice(prefix + TIMESTAMP_FORMAT, "SQL", "ISO-8601");
-  }
-
-  /** Refuses a timestamp format that the encoder does not write. */
-  public static void validateWrittenOptions(TableDefinition table) {
-    table
-        .getOptionsMap()
-        .forEach(
-            (key, format) -> {
-              if (key.endsWith(TIMESTAMP_FORMAT) && !format.equals("SQL")) {
-                throw new KeelsonException(
-                    ErrorCode.INVALID_OPTION,
-                    "Option '%s' of the written table %s is '%s'; expected SQL. For another format, write a VARCHAR from DATE_FORMAT"
-                        .formatted(key, table.getName(), format));
-              }
-            });
+  public JsonFormat getRecordFormat() {
+    return recordFormat;
   }
 
   public TextFiles getFiles() {
@@ -106,12 +85,13 @@ public final class JsonLinesFormat implements FileFormat {
     Iterator<FileRead> remainingReads = reads.iterator();
     return output -> {
       FileRead read = remainingReads.next();
-      JsonDecoder decoder = new JsonDecoder(read.columns());
+      JsonDecoder decoder = recordFormat.createDecoder(read.columns());
       decoder.setUnreadFields(ScanConsumer.getUnreadFields(output));
       readRange(read, decoder, output);
       if (read.start() == 0 && decoder.hasOnlyUnmatchedRecords()) {
         refuseEnvelope(read.file(), read.columns());
       }
+      decoder.reportUnmatchedColumns();
     };
   }
 
@@ -152,7 +132,7 @@ public final class JsonLinesFormat implements FileFormat {
               decoder,
               (_, position, record, reason) -> {
                 try {
-                  files.reportRecord(read, position, record, TextValues.createRecordError(reason));
+                  files.reportRecord(read, position, record, createRecordError(reason));
                 } catch (KeelsonException e) {
                   throw files.addLocation(file, position, e);
                 }
@@ -162,6 +142,13 @@ public final class JsonLinesFormat implements FileFormat {
       }
       lines.flushRows(output);
     }
+  }
+
+  /** A declaration that does not fit would make a dead letter of every record of the file. */
+  private static KeelsonException createRecordError(String reason) {
+    return DeclaredFields.isDeclarationError(reason)
+        ? new MissingOptionException(reason)
+        : TextValues.createRecordError(reason);
   }
 
   /** Skips the byte order mark, and returns whether the text cannot have one record per line. */
@@ -191,7 +178,10 @@ public final class JsonLinesFormat implements FileFormat {
                   try {
                     decoder.decodeRecord(record, 0, record.length);
                   } catch (KeelsonException e) {
-                    read.reportRecord(input.getPosition() + reader.getRecordPosition(), record, e);
+                    read.reportRecord(
+                        input.getPosition() + reader.getRecordPosition(),
+                        record,
+                        createRecordError(e.getMessage()));
                   }
                 }));
   }

@@ -17,9 +17,11 @@ final class MemberPrefix {
   enum Role {
     /** The member is no field. */
     UNUSED,
+    /** The member is no field, and the declaration lacks it too. */
+    UNDECLARED,
     SCALAR_FIELD,
     NESTED_FIELD,
-    /** The member's name equals that of a field only in another letter case. */
+    /** The member's name equals that of a field only in another letter case, or is similar. */
     INEXACT_FIELD,
     OBJECT_END
   }
@@ -68,7 +70,7 @@ final class MemberPrefix {
     this.role = role;
     this.name = name;
     this.field = field;
-    acceptsScalars = role == Role.UNUSED || role == Role.SCALAR_FIELD;
+    acceptsScalars = role == Role.UNUSED || role == Role.UNDECLARED || role == Role.SCALAR_FIELD;
     text = Arrays.copyOfRange(bytes, start, end);
     wordMask = length >= Long.BYTES ? -1 : (1L << (Byte.SIZE * length)) - 1;
     lastWordOffset = Math.max(0, length - Long.BYTES);

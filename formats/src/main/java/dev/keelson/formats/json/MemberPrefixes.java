@@ -2,9 +2,12 @@ package dev.keelson.formats.json;
 
 import dev.keelson.columnar.BytesDictionary;
 import dev.keelson.columnar.text.JsonScanner;
+import dev.keelson.formats.DeclaredFields;
 import dev.keelson.formats.io.BufferPool;
 import dev.keelson.formats.json.MemberPrefix.Role;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -21,16 +24,27 @@ final class MemberPrefixes {
   private final BytesDictionary prefixIndexes =
       new BytesDictionary(MAX_PREFIX_COUNT, MAX_PREFIX_COUNT * MemberPrefix.MAX_LENGTH);
   private final List<MemberPrefix> prefixes = new ArrayList<>();
-  private boolean hasMatchedField;
+  private final DeclaredFields declaredFields;
+  private final BitSet matchedFields = new BitSet();
+  private boolean hasUndeclaredMember;
 
-  MemberPrefixes(List<String> fieldNames, ValueNode[] fields) {
+  MemberPrefixes(List<String> fieldNames, ValueNode[] fields, DeclaredFields declaredFields) {
+    this.declaredFields = declaredFields;
     this.fieldNames = fieldNames;
     this.fields = fields;
   }
 
   /** Returns whether a member has had the name of a field, in any letter case. */
   boolean hasMatchedField() {
-    return hasMatchedField;
+    return !matchedFields.isEmpty();
+  }
+
+  /** Returns the fields that no object has had, if one had an undeclared member. */
+  List<String> listUnmatchedFields() {
+    return IntStream.range(0, fields.length)
+        .filter(index -> hasUndeclaredMember && !matchedFields.get(index))
+        .mapToObj(fieldNames::get)
+        .toList();
   }
 
   /** Returns the prefix at {@code start}, which is not the successor of {@code previous}. */
@@ -78,17 +92,26 @@ final class MemberPrefixes {
     String name = Tokens.getText(bytes, Tokens.createString(bytes, nameStart, nameEnd));
     int fieldIndex = fieldNames.indexOf(name);
     if (fieldIndex >= 0) {
-      hasMatchedField = true;
+      matchedFields.set(fieldIndex);
       ValueNode field = fields[fieldIndex];
       Role role = field instanceof ScalarNode ? Role.SCALAR_FIELD : Role.NESTED_FIELD;
       return new MemberPrefix(bytes, start, end, role, name, field);
     }
+    boolean isDeclared = declaredFields.isDeclared(name);
     int[] inexactIndexes =
         IntStream.range(0, fields.length)
-            .filter(index -> name.equalsIgnoreCase(fieldNames.get(index)))
+            .filter(
+                index ->
+                    isDeclared
+                        ? name.equalsIgnoreCase(fieldNames.get(index))
+                        : declaredFields.isSimilarName(fieldNames.get(index), name))
             .toArray();
-    hasMatchedField |= inexactIndexes.length > 0;
-    Role role = inexactIndexes.length > 0 ? Role.INEXACT_FIELD : Role.UNUSED;
+    if (isDeclared) {
+      Arrays.stream(inexactIndexes).forEach(matchedFields::set);
+    }
+    hasUndeclaredMember |= !isDeclared;
+    Role role =
+        inexactIndexes.length > 0 ? Role.INEXACT_FIELD : isDeclared ? Role.UNUSED : Role.UNDECLARED;
     return new MemberPrefix(bytes, start, end, role, name, null, inexactIndexes);
   }
 }

@@ -7,10 +7,13 @@ import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.LittleEndian;
 import dev.keelson.columnar.text.ByteSearch;
 import dev.keelson.columnar.text.JsonScanner;
+import dev.keelson.formats.DeclaredFields;
 import dev.keelson.formats.RecordGroup;
 import dev.keelson.formats.json.MemberPrefix.Role;
+import dev.keelson.formats.text.TextValues;
 import dev.keelson.spi.TableColumns;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -33,12 +36,22 @@ final class ObjectScanner {
   /** By field, the last member of the current object that matches it in another letter case. */
   private final @Nullable InexactMember[] inexactMembers;
 
+  /** By field, a member of the current object that has a similar name and a value. */
+  private final @Nullable String[] similarNames;
+
   private boolean hasInexactMembers;
+
+  /** The slots of the records in which an undeclared member may hold an object. */
+  private final BitSet nestingSlots = new BitSet();
 
   private int slotCount;
   private int slotCapacity = ValueNode.INITIAL_SLOT_COUNT;
 
-  private ObjectScanner(List<Field> fields, Function<Field, String> getColumnName, int depth) {
+  private ObjectScanner(
+      List<Field> fields,
+      DeclaredFields declaredFields,
+      Function<Field, String> getColumnName,
+      int depth) {
     this.fieldNames = fields.stream().map(Field::name).toList();
     this.fields =
         fields.stream()
@@ -46,15 +59,16 @@ final class ObjectScanner {
             .toArray(ValueNode[]::new);
     this.depth = depth;
     this.inexactMembers = new InexactMember[fields.size()];
-    this.prefixes = new MemberPrefixes(fieldNames, this.fields);
+    this.prefixes = new MemberPrefixes(fieldNames, this.fields, declaredFields);
+    this.similarNames = new String[fields.size()];
   }
 
-  static ObjectScanner createForRecords(List<Field> columns) {
-    return new ObjectScanner(columns, Field::name, 0);
+  static ObjectScanner createForRecords(List<Field> columns, DeclaredFields declaredColumns) {
+    return new ObjectScanner(columns, declaredColumns, Field::name, 0);
   }
 
   static ObjectScanner createForRows(String columnName, List<Field> fields, int depth) {
-    return new ObjectScanner(fields, _ -> columnName, depth);
+    return new ObjectScanner(fields, new DeclaredFields(fields), _ -> columnName, depth);
   }
 
   ValueNode getField(int fieldIndex) {
@@ -63,6 +77,25 @@ final class ObjectScanner {
 
   boolean hasMatchedField() {
     return prefixes.hasMatchedField();
+  }
+
+  List<String> listUnmatchedFields() {
+    return prefixes.listUnmatchedFields();
+  }
+
+  /**
+   * Returns the first slot from {@code startSlot} on whose record lacks a field that an undeclared
+   * member may hold, or -1.
+   */
+  int findPossibleEnvelope(int startSlot) {
+    for (int slot = startSlot; (slot = nestingSlots.nextSetBit(slot)) >= 0; slot++) {
+      for (ValueNode field : fields) {
+        if (field.tokens[slot] == Tokens.ABSENT) {
+          return slot;
+        }
+      }
+    }
+    return -1;
   }
 
   MemberPrefix getObjectStart() {
@@ -96,6 +129,7 @@ final class ObjectScanner {
       for (ValueNode field : fields) {
         field.clearSlots(slotCount);
       }
+      nestingSlots.clear();
       slotCount = 0;
       slotCapacity = ValueNode.INITIAL_SLOT_COUNT;
     }
@@ -109,6 +143,7 @@ final class ObjectScanner {
   int scanMembers(byte[] bytes, int start, int slot, MemberPrefix previous) {
     if (hasInexactMembers) {
       Arrays.fill(inexactMembers, null);
+      Arrays.fill(similarNames, null);
       hasInexactMembers = false;
     }
     int offset = start;
@@ -175,7 +210,7 @@ final class ObjectScanner {
   int scanMember(byte[] bytes, int valueStart, int slot, MemberPrefix prefix) {
     ValueNode field = prefix.field;
     if (field == null) {
-      return skipMember(bytes, JsonScanner.skipWhitespace(bytes, valueStart), prefix);
+      return skipMember(bytes, JsonScanner.skipWhitespace(bytes, valueStart), slot, prefix);
     }
     if (field.tokens[slot] != Tokens.ABSENT) {
       field.validateReplacedValue(bytes, field.tokens[slot]);
@@ -183,12 +218,34 @@ final class ObjectScanner {
     return field.scanValue(bytes, valueStart, slot);
   }
 
-  private int skipMember(byte[] bytes, int valueStart, MemberPrefix prefix) {
-    // Inside a ROW, an inexact member that is null counts as absent.
-    if (prefix.role == Role.INEXACT_FIELD && (depth == 0 || bytes[valueStart] != 'n')) {
-      addInexactMember(prefix, valueStart);
+  private int skipMember(byte[] bytes, int valueStart, int slot, MemberPrefix prefix) {
+    byte firstByte = bytes[valueStart];
+    if (prefix.role == Role.UNDECLARED) {
+      if (depth == 0
+          && (firstByte == '{'
+              || firstByte == '['
+              || (RecordShapes.isObjectString(bytes, valueStart)
+                  && DeclaredFields.isEnvelopeName(prefix.name)))) {
+        nestingSlots.set(slot);
+      }
+    } else if (prefix.role == Role.INEXACT_FIELD) {
+      if (!prefix.name.equalsIgnoreCase(fieldNames.get(prefix.inexactFieldIndexes[0]))) {
+        if (firstByte != 'n') {
+          addSimilarMember(prefix);
+        }
+      } else if (depth == 0 || firstByte != 'n') {
+        // Inside a ROW, an inexact member that is null counts as absent.
+        addInexactMember(prefix, valueStart);
+      }
     }
     return JsonScanner.skipValue(bytes, valueStart, depth, true);
+  }
+
+  private void addSimilarMember(MemberPrefix prefix) {
+    hasInexactMembers = true;
+    for (int index : prefix.inexactFieldIndexes) {
+      similarNames[index] = prefix.name;
+    }
   }
 
   private void addInexactMember(MemberPrefix prefix, int valueStart) {
@@ -218,6 +275,12 @@ final class ObjectScanner {
           throw createAmbiguityError(index, List.of(conflictingName, member.name()));
         }
         fields[index].scanValue(bytes, member.valueStart(), slot);
+      } else if (similarNames[index] instanceof String name
+          && fields[index].tokens[slot] == Tokens.ABSENT) {
+        String reason = DeclaredFields.describeSimilarName(fieldNames.get(index), name);
+        throw depth == 0
+            ? TextValues.createRecordError(reason)
+            : fields[index].createColumnError(reason);
       }
     }
   }

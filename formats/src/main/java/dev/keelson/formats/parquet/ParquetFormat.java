@@ -7,12 +7,14 @@ import dev.keelson.columnar.Field;
 import dev.keelson.columnar.FixedReservation;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.MemoryReservation;
+import dev.keelson.formats.DeclaredFields;
 import dev.keelson.formats.FileFormat;
 import dev.keelson.formats.FileRange;
 import dev.keelson.formats.FileRead;
 import dev.keelson.formats.FormatWriter;
 import dev.keelson.formats.RangeFilter;
 import dev.keelson.formats.SchemaUnion;
+import dev.keelson.formats.StoredField;
 import dev.keelson.formats.ValueRange;
 import dev.keelson.formats.io.ParallelRequests;
 import dev.keelson.spi.TableColumns;
@@ -42,8 +44,15 @@ public final class ParquetFormat implements FileFormat {
   private final CompressionCodec codec;
   private final ParquetWriteOptions writeOptions;
 
+  /** Is present if a user has declared the columns, so that their names may not be the files'. */
+  private final Optional<DeclaredFields> declaredColumns;
+
   private ParquetFormat(
-      ObjectStore store, CompressionCodec codec, ParquetWriteOptions writeOptions) {
+      ObjectStore store,
+      CompressionCodec codec,
+      ParquetWriteOptions writeOptions,
+      Optional<DeclaredFields> declaredColumns) {
+    this.declaredColumns = declaredColumns;
     this.store = store;
     this.codec = codec;
     this.writeOptions = writeOptions;
@@ -55,11 +64,17 @@ public final class ParquetFormat implements FileFormat {
     return new ParquetFormat(
         store,
         CompressionCodec.valueOf(codec.toUpperCase(Locale.ROOT)),
-        ParquetWriteOptions.DEFAULT);
+        ParquetWriteOptions.DEFAULT,
+        Optional.empty());
   }
 
   public ParquetFormat withWriteOptions(ParquetWriteOptions options) {
-    return new ParquetFormat(store, codec, options);
+    return new ParquetFormat(store, codec, options, declaredColumns);
+  }
+
+  /** Refuses files that have one of {@code columns} only under a similar name or in an envelope. */
+  public ParquetFormat withDeclaredColumns(List<Field> columns) {
+    return new ParquetFormat(store, codec, writeOptions, Optional.of(new DeclaredFields(columns)));
   }
 
   @Override
@@ -245,8 +260,26 @@ public final class ParquetFormat implements FileFormat {
           LeafType.resolveLeaf(footer, leaf);
         }
       }
+      if (declaredColumns.isPresent() && !node.map(SchemaNode::isLeaf).orElse(false)) {
+        checkMissingFields(declaredColumns.get(), column, footer.root().listStoredFields());
+      }
     } catch (KeelsonException e) {
       throw ParquetFooter.addLocation(footer.file(), "column " + column.name(), e);
+    }
+  }
+
+  private static void checkMissingFields(
+      DeclaredFields declared, Field column, List<StoredField> storedFields) {
+    Optional<String> error =
+        declared
+            .findSimilarName(List.of(column), storedFields)
+            .or(
+                () ->
+                    declared
+                        .findEnvelope(List.of(column), storedFields)
+                        .map(DeclaredFields.Envelope::describeError));
+    if (error.isPresent()) {
+      throw new KeelsonException(ErrorCode.SCHEMA_MISMATCH, error.get());
     }
   }
 }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Lists;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.formats.StoredField;
 import dev.keelson.formats.parquet.encoding.PageInput;
 import dev.keelson.spi.TableColumns;
 import java.util.ArrayList;
@@ -17,6 +18,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.stream.Stream;
 import org.apache.parquet.format.FieldRepetitionType;
+import org.apache.parquet.format.LogicalType;
 import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.Type;
 import org.jspecify.annotations.Nullable;
@@ -75,6 +77,18 @@ record SchemaNode(
     return isLeaf()
         ? List.of(this)
         : children.stream().flatMap(child -> child.getLeaves().stream()).toList();
+  }
+
+  /** Returns the fields of this group, or those of the values of this list or map. */
+  List<StoredField> listStoredFields() {
+    LogicalType logical = LogicalTypes.resolveLogicalType(element);
+    if ((logical.isSetLIST() || logical.isSetMAP()) && children.size() == 1) {
+      SchemaNode repeated = children.getFirst();
+      boolean hasValueNode = repeated.children.size() == (logical.isSetMAP() ? 2 : 1);
+      return (hasValueNode ? repeated.children.getLast() : repeated).listStoredFields();
+    }
+    return Lists.transform(
+        children, child -> new StoredField(child.getName(), child.listStoredFields()));
   }
 
   /** Returns the child with {@code name}, preferring an exact match to one that ignores case. */

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes records with Jackson and the general value parser, one Java object per value. */
@@ -136,6 +137,7 @@ final class JacksonOracle {
     List<String> fieldNames = Lists.transform(fields, Field::name);
     List<@Nullable Object> values = Arrays.asList(new Object[fields.size()]);
     BitSet exactFields = new BitSet();
+    Set<String> undeclaredSpellings = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
     Map<String, byte[]> inexactMembers = new LinkedHashMap<>();
     for (String name; (name = parser.nextFieldName()) != null; ) {
       parser.nextToken();
@@ -148,6 +150,9 @@ final class JacksonOracle {
           && SchemaUnion.hasOtherSpelling(fieldNames, name)) {
         inexactMembers.put(name, readSource());
       } else {
+        if (parser.currentToken() != JsonToken.VALUE_NULL) {
+          undeclaredSpellings.add(removeSeparators(name));
+        }
         parser.skipChildren();
       }
     }
@@ -159,8 +164,14 @@ final class JacksonOracle {
       if (member.isPresent()) {
         byte[] source = requireNonNull(inexactMembers.get(inexactNames.get(member.getAsInt())));
         values.set(index, parseValue(fields.get(index).type(), source, 0, source.length));
+      } else if (undeclaredSpellings.contains(removeSeparators(fieldNames.get(index)))) {
+        throw new IOException("a field has a similar name");
       }
     }
     return values;
+  }
+
+  private static String removeSeparators(String name) {
+    return name.replaceAll("[-_. ]", "");
   }
 }

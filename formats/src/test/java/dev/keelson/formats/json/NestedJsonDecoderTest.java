@@ -67,6 +67,7 @@ final class NestedJsonDecoderTest {
   private static final List<String> MAP_KEYS = List.of("'1'", "'2'", "'300'", "'\\u0031'", "'-4'");
 
   private Random random = new Random(0);
+  private final List<Long> envelopeIndexes = new ArrayList<>();
 
   /** Divides the probability of irregular members, so that some groups mostly have one shape. */
   private int regularity = 1;
@@ -81,6 +82,7 @@ final class NestedJsonDecoderTest {
   void agreesWithJackson(boolean usesVectors) {
     GroupScanner.VECTOR_WARM_UP.setReady(usesVectors);
     int malformedCount = 0;
+    int envelopeCount = 0;
     int rowCount = 0;
     for (int seed = 0; seed < Integer.getInteger("keelson.test.seeds", 150); seed++) {
       random = new Random(seed);
@@ -99,6 +101,10 @@ final class NestedJsonDecoderTest {
         } catch (IOException | KeelsonException _) {
           malformedCount++;
         }
+        if (envelopeIndexes.contains((long) index)) {
+          envelopeCount++;
+          expectedRow = null;
+        }
         assertThat(rows.get((long) index))
             .as("seed %d, %s, %s", seed, columns, records.get(index))
             .isEqualTo(expectedRow);
@@ -106,6 +112,8 @@ final class NestedJsonDecoderTest {
     }
     assertThat(rowCount).isGreaterThan(20_000);
     assertThat(malformedCount).isGreaterThan(2_000);
+    // A damaged name makes an envelope of a ROW whose fields have the names of the columns.
+    assertThat(envelopeCount).isLessThan(rowCount / 200);
   }
 
   /** Most records keep their shape, so that the group's loops see each damaged byte. */
@@ -180,10 +188,14 @@ final class NestedJsonDecoderTest {
     List<DataType> types = columns.stream().map(Field::type).toList();
     Map<Long, String> rows = new HashMap<>();
     List<Long> malformedIndexes = new ArrayList<>();
+    envelopeIndexes.clear();
     EventDecoder decoder =
         new EventDecoder(
             new JsonDecoder(columns),
-            (_, index, record, _) -> {
+            (_, index, record, reason) -> {
+              if (reason.contains(JsonFormat.ROW_PATH)) {
+                envelopeIndexes.add(index);
+              }
               assertThat(new String(record, UTF_8)).isEqualTo(records.get((int) index));
               malformedIndexes.add(index);
             });

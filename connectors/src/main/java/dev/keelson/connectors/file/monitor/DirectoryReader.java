@@ -7,6 +7,7 @@ import dev.keelson.columnar.Field;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.RowBatches;
 import dev.keelson.connectors.file.metadata.PartitionPaths;
+import dev.keelson.formats.RecordFormat;
 import dev.keelson.formats.io.BufferPool;
 import dev.keelson.formats.io.ParallelRequests;
 import dev.keelson.protocol.connector.FilePosition;
@@ -49,6 +50,7 @@ final class DirectoryReader implements StreamReader {
 
   private final String directoryUri;
   private final List<PartitionValue> ancestorValues;
+  private final RecordFormat format;
   private final List<Field> columns;
   private final Map<String, ByteString> changedPositions = new HashMap<>();
   private final ScannerThread scanner;
@@ -74,13 +76,14 @@ final class DirectoryReader implements StreamReader {
   DirectoryReader(
       String directoryUri,
       List<PartitionValue> ancestorValues,
+      RecordFormat format,
       List<Field> columns,
       ScannerThread scanner,
       MalformedRecordHandler handler) {
     this.directoryUri = directoryUri;
     this.ancestorValues = ancestorValues;
+    this.format = format;
     this.columns = columns;
-
     this.scanner = scanner;
     this.handler = handler;
   }
@@ -135,7 +138,8 @@ final class DirectoryReader implements StreamReader {
   private LineDecoder.Result decodeLines(
       ScanEvent.Lines lines, int startIndex, Set<FieldPath> unreadFields) {
     LineDecoder decoder =
-        Objects.requireNonNullElseGet(freeDecoders.pollLast(), () -> new LineDecoder(columns));
+        Objects.requireNonNullElseGet(
+            freeDecoders.pollLast(), () -> new LineDecoder(format.createDecoder(columns)));
     LineDecoder.Result result = decoder.decodeLines(lines, startIndex, unreadFields);
     freeDecoders.add(decoder);
     return result;

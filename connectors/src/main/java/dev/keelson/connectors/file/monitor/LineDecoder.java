@@ -1,11 +1,10 @@
 package dev.keelson.connectors.file.monitor;
 
 import dev.keelson.columnar.BatchConsumer;
-import dev.keelson.columnar.Field;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.text.ByteSearch;
+import dev.keelson.formats.RecordDecoder;
 import dev.keelson.formats.event.EventDecoder;
-import dev.keelson.formats.json.JsonDecoder;
 import dev.keelson.spi.read.FieldPath;
 import dev.keelson.spi.read.ReaderWarnings;
 import dev.keelson.spi.read.ScanConsumer;
@@ -40,10 +39,10 @@ final class LineDecoder {
   private final List<Item> items = new ArrayList<>();
   private long resultBytes;
 
-  LineDecoder(List<Field> columns) {
+  LineDecoder(RecordDecoder recordDecoder) {
     decoder =
         new EventDecoder(
-            new JsonDecoder(columns),
+            recordDecoder,
             (_, offset, text, reason) -> {
               items.add(new MalformedRecord(offset, text, reason));
               resultBytes += ERROR_OVERHEAD_BYTES + reason.length();

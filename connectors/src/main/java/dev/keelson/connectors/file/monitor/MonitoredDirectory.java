@@ -7,6 +7,7 @@ import dev.keelson.connectors.file.metadata.DirectoryListing;
 import dev.keelson.connectors.file.metadata.PartitionPaths;
 import dev.keelson.connectors.file.metadata.TableFormats;
 import dev.keelson.connectors.file.migration.IdleReader;
+import dev.keelson.formats.RecordFormat;
 import dev.keelson.spi.TableSource;
 import dev.keelson.spi.read.MalformedRecordHandler;
 import dev.keelson.spi.read.StreamReader;
@@ -19,7 +20,7 @@ import java.util.Map;
 
 /** A directory of JSON Lines files that appear or grow. Each file has its own position. */
 public record MonitoredDirectory(
-    MonitoredPath path, List<Field> columns, List<String> partitionColumnNames)
+    MonitoredPath path, RecordFormat format, List<Field> columns, List<String> partitionColumnNames)
     implements TableSource.Unbounded {
   @Override
   public List<Field> getColumns() {
@@ -63,6 +64,7 @@ public record MonitoredDirectory(
     return new DirectoryReader(
         path.uri(),
         PartitionPaths.parseAncestors(path.uri() + "/", partitionColumnNames),
+        format,
         Arrays.stream(columnIndexes).mapToObj(columns::get).toList(),
         new ScannerThread(
             path, positions, new MonotonicClock(InstantSource.system(), Ticker.systemTicker())),

@@ -13,7 +13,7 @@ import dev.keelson.formats.RecordFormat;
 import dev.keelson.formats.avro.AvroFormats;
 import dev.keelson.formats.debezium.DebeziumFormat;
 import dev.keelson.formats.json.JsonDecoder;
-import dev.keelson.formats.json.JsonLinesFormat;
+import dev.keelson.formats.json.JsonFormat;
 import dev.keelson.formats.protobuf.ProtobufFormat;
 import dev.keelson.formats.value.RawDecoder;
 import dev.keelson.protocol.plan.FieldDescriptor;
@@ -300,11 +300,7 @@ public final class RecordLayout {
       case "protobuf" -> new ProtobufFormat(options, prefix, fields, store);
       case "raw" -> RawDecoder.parseFormat(options, formatKey, fields);
       case DEBEZIUM -> new DebeziumFormat(options, prefix, table);
-      default -> {
-        JsonLinesFormat.acceptOptions(options);
-        JsonLinesFormat.acceptOptions(options, formatKey.replace("format", ""));
-        yield JsonDecoder::new;
-      }
+      default -> JsonFormat.parseTopicOptions(options, formatKey.replace("format", ""), fields);
     };
   }
 
@@ -363,6 +359,25 @@ public final class RecordLayout {
 
   public RecordDecoder createValueDecoder(List<Field> readColumns) {
     return valueFormat.createDecoder(readColumns);
+  }
+
+  /** Removes all options, which may have secrets, but for the row path of JSON values. */
+  public static TableDefinition retainValueRowPath(TableDefinition table) {
+    String key = getValueFormatKey(table).replace("format", JsonFormat.ROW_PATH);
+    return table.toBuilder()
+        .clearOptions()
+        .putAllOptions(Maps.filterKeys(table.getOptionsMap(), key::equals))
+        .build();
+  }
+
+  /** Creates a decoder of the JSON values of a result of {@link #retainValueRowPath}. */
+  public static JsonDecoder createJsonValueDecoder(TableDefinition table, List<Field> readColumns) {
+    String prefix = table.containsOptions("value." + JsonFormat.ROW_PATH) ? "value." : "";
+    return JsonFormat.createTopicFormat(
+            TableColumns.getDeclaredColumns(table),
+            prefix,
+            Optional.ofNullable(table.getOptionsMap().get(prefix + JsonFormat.ROW_PATH)))
+        .createDecoder(readColumns);
   }
 
   /** Returns whether each record's value is a JSON object that has all of {@code readColumns}. */

@@ -34,9 +34,16 @@ final class RecordKeys {
     }
   }
 
-  /** Returns 0 unless the key is a JSON object. */
+  /** Returns 0 unless the key is a JSON object. Kafka Connect's envelope does not count. */
   static int countMembers(RawRecord record) {
-    return parseObject(record).map(JsonNode::size).orElse(0);
+    return parseObject(record)
+        .map(
+            key ->
+                key.size() == 2 && key.has("schema") && key.path("payload").isObject()
+                    ? key.get("payload")
+                    : key)
+        .map(JsonNode::size)
+        .orElse(0);
   }
 
   private static Optional<JsonNode> parseObject(RawRecord record) {

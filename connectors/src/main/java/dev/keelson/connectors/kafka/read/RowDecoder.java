@@ -35,7 +35,7 @@ interface RowDecoder extends RecordConsumer, RowOrigins {
   static RowDecoder createDecoder(
       KafkaTable table, RecordLayout layout, List<Field> columns, MalformedRecordHandler handler) {
     return layout.hasInJsonValue(columns)
-        ? new ValueDecoder(table, columns, handler)
+        ? new ValueDecoder(table, layout.createValueDecoder(columns), handler)
         : new RowAssembler(table, layout, columns, handler);
   }
 }

@@ -9,6 +9,7 @@ import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.connectors.encoding.RowKeys;
 import dev.keelson.connectors.kafka.metadata.KafkaTable;
+import dev.keelson.connectors.kafka.metadata.RecordLayout;
 import dev.keelson.formats.json.JsonDecoder;
 import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.spi.TableColumns;
@@ -57,7 +58,7 @@ final class UpsertResolver {
             .toList();
     changesByRecordKey = sorterFactory.get();
     changesByPrimaryKey = sorterFactory.get();
-    decoder = new JsonDecoder(keyColumns);
+    decoder = RecordLayout.createJsonValueDecoder(definition, keyColumns);
     primaryKeys = new RowKeys(IntStream.range(0, keyColumns.size()).toArray());
   }
 
@@ -94,7 +95,11 @@ final class UpsertResolver {
 
   private void decodePrimaryKey(KeyChange change, byte[] bytes, int start, int length) {
     try {
-      decoder.decodeRecord(bytes, start, start + length);
+      if (change.isDeletion()) {
+        decoder.decodeTombstoneKey(bytes, start, start + length);
+      } else {
+        decoder.decodeRecord(bytes, start, start + length);
+      }
     } catch (KeelsonException e) {
       if (change.isDeletion()) {
         return;

@@ -1,14 +1,12 @@
 package dev.keelson.connectors.kafka.read;
 
 import dev.keelson.columnar.BatchConsumer;
-import dev.keelson.columnar.Field;
 import dev.keelson.connectors.kafka.metadata.KafkaTable;
+import dev.keelson.formats.RecordDecoder;
 import dev.keelson.formats.event.EventDecoder;
-import dev.keelson.formats.json.JsonDecoder;
 import dev.keelson.spi.read.MalformedRecordHandler;
 import dev.keelson.spi.read.ReaderStatus;
 import dev.keelson.spi.read.RecordLocation;
-import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -19,8 +17,8 @@ final class ValueDecoder implements RowDecoder {
   private BatchConsumer output = _ -> {};
   private EventDecoder.@Nullable Chunk chunk;
 
-  ValueDecoder(KafkaTable table, List<Field> columns, MalformedRecordHandler handler) {
-    decoder = new EventDecoder(new JsonDecoder(columns), handler);
+  ValueDecoder(KafkaTable table, RecordDecoder values, MalformedRecordHandler handler) {
+    decoder = new EventDecoder(values, handler);
     partitionNames = new PartitionNames(table);
   }
 

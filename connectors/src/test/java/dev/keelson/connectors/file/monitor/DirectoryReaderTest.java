@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.Field;
+import dev.keelson.formats.json.JsonDecoder;
 import dev.keelson.spi.read.ReaderStatus;
 import dev.keelson.spi.read.ReaderWarnings;
 import dev.keelson.spi.read.StreamReader;
@@ -110,7 +111,10 @@ final class DirectoryReaderTest extends ScannerTestBase {
     ReaderWarnings warnings = new ReaderWarnings();
     try (StreamReader reader =
         new MonitoredDirectory(
-                createPath(), List.of(new Field("id", DataType.ofDecimal(18, 0))), List.of())
+                createPath(),
+                JsonDecoder::new,
+                List.of(new Field("id", DataType.ofDecimal(18, 0))),
+                List.of())
             .openReader(
                 new int[] {0}, 0, 1, Map.of(), (_, offset, _, _) -> errorOffsets.add(offset))) {
       while (reader.pollStatus().completeTimeMillis() == ReaderStatus.UNKNOWN_TIME) {
@@ -133,7 +137,7 @@ final class DirectoryReaderTest extends ScannerTestBase {
   }
 
   private StreamReader openReader() {
-    return new MonitoredDirectory(createPath(), COLUMNS, List.of())
+    return new MonitoredDirectory(createPath(), JsonDecoder::new, COLUMNS, List.of())
         .openReader(new int[] {0}, 0, 1, Map.of(), (_, _, _, reason) -> lossReasons.add(reason));
   }
 

@@ -1,8 +1,19 @@
-package dev.keelson.formats.debezium;
+package dev.keelson.formats.json;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.keelson.columnar.ColumnLayout;
 import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.ValueText;
+import dev.keelson.columnar.text.Excerpts;
+import dev.keelson.columnar.text.FastValueParser;
+import dev.keelson.formats.RoundingWarnings;
+import dev.keelson.formats.text.TextValues;
+import java.time.DateTimeException;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param schemaName the logical type in that schema, without its package; empty for none
  * @param element the encoding of an array's elements
  */
-record FieldEncoding(
+public record FieldEncoding(
     @Nullable TimeUnit timeUnit,
     DecimalForm decimalForm,
     int decimalScale,
@@ -23,7 +34,7 @@ record FieldEncoding(
     String schemaName,
     @Nullable FieldEncoding element) {
   /** What a string in a numeric column is. */
-  enum DecimalForm {
+  public enum DecimalForm {
     UNKNOWN,
     DIGITS,
     BASE64
@@ -32,7 +43,7 @@ record FieldEncoding(
   /**
    * Parses the description of one field in the schema that Kafka Connect writes beside a record.
    */
-  static FieldEncoding parseSchema(JsonNode field) {
+  public static FieldEncoding parseSchema(JsonNode field) {
     String name = field.path("name").asText();
     TimeUnit unit =
         switch (name.replaceFirst(
@@ -55,7 +66,7 @@ record FieldEncoding(
   }
 
   /** Returns whether the schema states that the JSON is a count or Base64, not the value's text. */
-  boolean hasEncodedValue() {
+  public boolean hasEncodedValue() {
     return !schemaType.isEmpty()
         && (timeUnit != null
             || decimalForm == DecimalForm.BASE64
@@ -66,7 +77,7 @@ record FieldEncoding(
    * Returns whether the field is an array for which Debezium writes null, instead of a placeholder,
    * if PostgreSQL has not logged its unchanged value.
    */
-  boolean lacksPlaceholder(DataType declaredType) {
+  public boolean lacksPlaceholder(DataType declaredType) {
     if (element == null) {
       return false;
     }
@@ -82,5 +93,32 @@ record FieldEncoding(
           false;
       default -> true;
     };
+  }
+
+  /** Returns the text of the time whose count of {@code timeUnit} is {@code bytes[start..end)}. */
+  public String formatTime(String columnName, byte[] bytes, int start, int end) {
+    long count = MemberLocator.parseInteger(bytes, start, end);
+    if (count == FastValueParser.FAILED) {
+      throw TextValues.createColumnError(
+          columnName,
+          "the value is %s; expected an integer, because its schema is %s"
+              .formatted(
+                  Excerpts.getExcerpt(new String(bytes, start, end - start, UTF_8)), schemaName));
+    }
+    TimeUnit unit = Objects.requireNonNull(timeUnit);
+    try {
+      LocalDateTime time = LocalDate.EPOCH.atStartOfDay().plus(count, unit.toChronoUnit());
+      RoundingWarnings.reportIfSubMicrosecond(columnName, time.getNano());
+      boolean isTimeOfDay = schemaName.endsWith("Time");
+      if (!isTimeOfDay || time.toLocalDate().equals(LocalDate.EPOCH)) {
+        return ValueText.formatValue(
+            unit == TimeUnit.DAYS ? time.toLocalDate() : isTimeOfDay ? time.toLocalTime() : time);
+      }
+    } catch (DateTimeException | ArithmeticException _) {
+      // The count is reported below.
+    }
+    throw TextValues.createColumnError(
+        columnName,
+        "%d is outside the range of %s; declare the column as BIGINT".formatted(count, schemaName));
   }
 }
