@@ -41,8 +41,9 @@
     <kafka.version>4.4.0</kafka.version>
     <protobuf.version>4.36.2</protobuf.version>
     <ratis.version>3.3.0</ratis.version>
-    <errorprone.options>-XepDisableWarningsInGeneratedCode -Xep:ClassInitializationDeadlock:ERROR -XepExcludedPaths:.*/target/generated-sources/.* -XepOpt:NullAway:AnnotatedPackages=dev.keelson -XepOpt:NullAway:JSpecifyMode=true</errorprone.options>
-    <test.heap>2g</test.heap>
+    <errorprone.options>-XepDisableWarningsInGeneratedCode -Xep:ClassInitializationDeadlock:ERROR -XepExcludedPaths:.*/generated-sources/.* -XepOpt:NullAway:AnnotatedPackages=dev.keelson -XepOpt:NullAway:JSpecifyMode=true</errorprone.options>
+    <!-- The linters compile into target/lint, so that they can run beside the tests. -->
+    <keelson.buildDirectory>target</keelson.buildDirectory>
     <!-- One test JVM per 8 cores, and at least one: a system test starts up to 8 more processes. -->
     <test.forks>0.125C</test.forks>
   </properties>
@@ -338,6 +339,11 @@
       <scope>test</scope>
     </dependency>
     <dependency>
+      <groupId>org.junit.platform</groupId>
+      <artifactId>junit-platform-console</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <groupId>org.assertj</groupId>
       <artifactId>assertj-core</artifactId>
       <version>3.27.7</version>
@@ -352,7 +358,12 @@
   </dependencies>
 
   <build>
+    <directory>${project.basedir}/${keelson.buildDirectory}</directory>
     <plugins>
+      <plugin>
+        <artifactId>maven-dependency-plugin</artifactId>
+        <version>3.11.0</version>
+      </plugin>
       <plugin>
         <artifactId>maven-compiler-plugin</artifactId>
         <version>3.16.0</version>
@@ -383,10 +394,8 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.6.1</version>
         <configuration>
-          <argLine>-Xmx${test.heap} --add-modules=jdk.incubator.vector --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
+          <argLine>"@${maven.multiModuleProjectDirectory}/.mvn/test-jvm.options"</argLine>
           <forkCount>${test.forks}</forkCount>
-          <!-- The same order in every checkout. It starts the longest system tests first. -->
-          <runOrder>reversealphabetical</runOrder>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <environmentVariables>
             <AWS_EC2_METADATA_DISABLED>true</AWS_EC2_METADATA_DISABLED>
