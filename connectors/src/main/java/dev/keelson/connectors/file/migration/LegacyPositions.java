@@ -16,7 +16,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -45,7 +44,7 @@ public final class LegacyPositions {
   private final SetMultimap<Integer, String> keysByHeadChecksum = LinkedHashMultimap.create();
 
   private final Set<Integer> headLengths = new HashSet<>();
-  private Set<String> listedVersions = Set.of();
+  private final SetMultimap<String, String> listedNamesByVersion = LinkedHashMultimap.create();
 
   /**
    * Converts what needs no file.
@@ -88,10 +87,10 @@ public final class LegacyPositions {
   }
 
   public void setListing(List<ListedFile> files) {
-    listedVersions =
-        keysByHeadChecksum.isEmpty()
-            ? Set.of()
-            : files.stream().map(ListedFile::getVersion).collect(Collectors.toSet());
+    listedNamesByVersion.clear();
+    if (!keysByHeadChecksum.isEmpty()) {
+      files.forEach(file -> listedNamesByVersion.put(file.getVersion(), file.name()));
+    }
   }
 
   /** Converts the positions whose text {@code file} starts with. */
@@ -180,12 +179,25 @@ public final class LegacyPositions {
    * first KiB, so the version decides, or else the name, which compression and rotation extend.
    */
   private boolean isSameFile(FilePosition position, ListedFile file) {
-    if (listedVersions.contains(position.getCompletedVersion())) {
+    if (isVersionListed(position)) {
       return hasVersionOf(position, file);
     }
     return file.name().equals(position.getName())
         || (!file.isPlainText()
             && file.name().matches(Pattern.quote(position.getName()) + "[.-].*"));
+  }
+
+  /**
+   * Files that were written within one tick of the clock can have equal versions, so a file that
+   * has the version of its own position is no evidence of a rename.
+   */
+  private boolean isVersionListed(FilePosition position) {
+    String version = position.getCompletedVersion();
+    Set<String> names = listedNamesByVersion.get(version);
+    return names.contains(position.getName())
+        || names.stream()
+            .map(name -> table.getPositions().get(name))
+            .anyMatch(own -> own == null || !own.getCompletedVersion().equals(version));
   }
 
   /** Releases before 6661d097 stored no inode. A rename keeps the length and modification time. */

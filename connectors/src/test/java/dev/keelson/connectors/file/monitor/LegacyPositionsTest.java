@@ -11,6 +11,7 @@ import dev.keelson.storage.ObjectUris;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -60,6 +61,22 @@ final class LegacyPositionsTest extends ScannerTestBase {
     scanPastTimeouts();
 
     assertThat(ids).containsExactly(1L, 1L, 1L, 1L, 1L, 2L);
+  }
+
+  @Test
+  void continuesGrownFileWhoseFormerVersionAnUnchangedFileHas() throws IOException {
+    for (String name : List.of("0.json", "1.json")) {
+      Path path = writeFile(name, "{\"id\":1}\n");
+      addPosition(
+          Release.V_F316C2A,
+          Files.setLastModifiedTime(path, FileTime.fromMillis(1_000)),
+          name,
+          "{\"id\":1}\n");
+    }
+    appendText("1.json", "{\"id\":2}\n");
+    scanPastTimeouts();
+
+    assertThat(ids).containsExactly(1L, 1L, 2L);
   }
 
   @ParameterizedTest
@@ -147,7 +164,11 @@ final class LegacyPositionsTest extends ScannerTestBase {
 
   /** Adds a file, its ids, and the position that {@code release} stored after reading it. */
   private void addReadFile(Release release, String name, String text) throws IOException {
-    Path path = writeFile(name, text);
+    addPosition(release, writeFile(name, text), name, text);
+  }
+
+  private void addPosition(Release release, Path path, String name, String text)
+      throws IOException {
     ObjectMetadata file = store.getMetadata(ObjectUris.toUri(path)).orElseThrow();
     text.lines().forEach(line -> ids.add(Long.valueOf(line.replaceAll("\\D", ""))));
     byte[] bytes = release == Release.V_F316C2A ? Files.readAllBytes(path) : text.getBytes(UTF_8);
