@@ -10,7 +10,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 
-/** The catalog, views, grants, load key and changelog state in the fixture of e39a200f. */
+/** The catalog, views, grants, load key and changelog state in the fixtures since e39a200f. */
 final class CatalogJobs {
   /** The names of the running jobs that read the Debezium topic. */
   static final String CHANGELOG_JOB = "changelog_job";

@@ -82,7 +82,7 @@ final class CatalogUpgradeTest {
     return text.toString();
   }
 
-  private static void checkCatalog(JobRunner runner) throws InterruptedException {
+  static void checkCatalog(JobRunner runner) throws InterruptedException {
     // The load key has been used, so this adds no row.
     runner.runJob(SubmitJobRequest.forScript(CatalogJobs.LOAD_SCRIPT));
     runner.runJob(SubmitJobRequest.forScript("INSERT INTO billing.fees VALUES (1, 5)"));

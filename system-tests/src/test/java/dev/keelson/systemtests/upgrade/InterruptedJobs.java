@@ -1,5 +1,6 @@
 package dev.keelson.systemtests.upgrade;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.api.client.JobState;
@@ -27,6 +28,25 @@ final class InterruptedJobs {
   static final String PARTIAL_STREAM = "partial_stream";
   static final String PARTIAL_BATCH = "partial_batch";
   static final List<String> PARTIAL_JOBS = List.of(PARTIAL_STREAM, PARTIAL_BATCH);
+
+  /** All tasks of this job have run, and its PostgreSQL table is verifying the rows. */
+  static final String UNDECIDED_LOAD = "undecided_load";
+
+  /** Its pinned file has the keys 1, 1 and 2. A file with the key 3 follows the submission. */
+  static final String UNDECIDED_LOAD_SCRIPT =
+      """
+      SET 'batch.load-key' = 'uploads-1';
+      SET 'batch.shuffle.partitions' = '4';
+      SET 'batch.lineage-checkpoint.min-recomputation-seconds' = '0';
+      CREATE TABLE uploads (k INT) WITH ('connector' = 'filesystem', 'path' = '%s/uploads', 'format' = 'json');
+      CREATE TABLE lake (k INT, n BIGINT, load_time TIMESTAMP_LTZ(3)) %s;
+      CREATE TABLE ledger (k INT) %s;
+      INSERT INTO lake SELECT k, COUNT(*), CURRENT_TIMESTAMP FROM uploads GROUP BY k;
+      INSERT INTO ledger SELECT DISTINCT k FROM uploads"""
+          .formatted(
+              UpgradeJob.ROOT_URI,
+              UpgradeJob.formatDeltaOptions(UNDECIDED_LOAD),
+              UpgradeJob.formatPostgresOptions(UNDECIDED_LOAD));
 
   /** The release reads this many groups of events, and is killed during the commit of the last. */
   static final int GROUP_COUNT = 10;
@@ -115,6 +135,24 @@ final class InterruptedJobs {
       // That insert only verifies the rows before the decision.
       locks.execute("SELECT pg_advisory_unlock(2, %d)".formatted(insertNumber));
     }
+  }
+
+  /** Returns the id of the job, which stays undecided while {@code locks} is open. */
+  static String startUndecidedLoad(KeelsonClient client, UpgradeServices services, Statement locks)
+      throws SQLException, InterruptedException {
+    writeUpload(services, "0.json", "{\"k\": 1}\n{\"k\": 1}\n{\"k\": 2}\n");
+    blockInserts(locks, UNDECIDED_LOAD, 3);
+    String jobId = client.submitJob(SubmitJobRequest.forScript(UNDECIDED_LOAD_SCRIPT));
+    waitForBlockedInsert(services, 3, 1);
+    assertThat(client.getJob(jobId).state()).isEqualTo(JobState.RUNNING);
+    writeUpload(services, "1.json", "{\"k\": 3}\n");
+    return jobId;
+  }
+
+  private static void writeUpload(UpgradeServices services, String fileName, String lines) {
+    services
+        .getStore()
+        .writeObject(UpgradeJob.ROOT_URI + "/uploads/" + fileName, lines.getBytes(UTF_8));
   }
 
   private static String submitCopy(KeelsonClient client, String jobName, String query) {

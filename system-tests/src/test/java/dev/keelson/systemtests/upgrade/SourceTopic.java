@@ -24,7 +24,11 @@ import org.apache.kafka.common.serialization.StringSerializer;
 final class SourceTopic {
   static final String NAME = "scans";
   static final String CHANGELOG_NAME = "invoices";
-  private static final List<String> TOPIC_NAMES = List.of(NAME, CHANGELOG_NAME);
+  static final String RATES_NAME = "rates";
+  static final String ORDERS_NAME = "orders";
+  static final String ACCOUNTS_NAME = "accounts";
+  private static final List<String> TOPIC_NAMES =
+      List.of(NAME, CHANGELOG_NAME, RATES_NAME, ORDERS_NAME, ACCOUNTS_NAME);
   private static final String FILE_PREFIX = "kafka/";
 
   private final KafkaServer kafka;

@@ -35,6 +35,14 @@ record UpgradeFixture(Map<String, byte[]> files) {
   /** A batch job that had been planned, and whose tasks had not run. */
   static final String UNFINISHED_BATCH = "unfinished_batch";
 
+  /** A deleted stream job that has left the history, so its request id is in a request pack. */
+  static final String ARCHIVED_JOB = "archived_job";
+
+  static final String ARCHIVED_SCRIPT =
+      InterruptedJobs.declareSource("")
+          + "CREATE TABLE copy (k INT) %s; INSERT INTO copy SELECT k FROM scans"
+              .formatted(UpgradeJob.formatDeltaOptions(ARCHIVED_JOB));
+
   static final String LARGE_QUERY =
       "SELECT id, lane, fee, t, REPEAT(CAST(t AS VARCHAR), 200) FROM events WHERE t < TIMESTAMP '2020-01-01 00:03:00' ORDER BY t";
   static final String BATCH_QUERY =

@@ -10,6 +10,7 @@ import dev.keelson.api.client.SubmitJobRequest;
 import dev.keelson.cli.cluster.LocalCluster;
 import dev.keelson.cli.cluster.NodeProcess;
 import dev.keelson.examples.JobRunner;
+import dev.keelson.spi.function.Release;
 import dev.keelson.storage.ObjectStores;
 import dev.keelson.systemtests.harness.Conditions;
 import dev.keelson.testservices.MinioServer;
@@ -23,6 +24,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -32,6 +34,9 @@ import org.junit.jupiter.api.io.TempDir;
  */
 final class UpgradeFixtureGenerator {
   private static final int SNAPSHOT_INTERVAL_ENTRIES = 100;
+
+  /** The history retains a deleted job for the 123 s of its sweeps. */
+  private static final Duration ARCHIVE_TIMEOUT = Duration.ofMinutes(5);
 
   private final Map<String, String> jobIdsByRequestId = new TreeMap<>();
 
@@ -112,6 +117,11 @@ final class UpgradeFixtureGenerator {
       LocalCluster cluster, KeelsonClient client, UpgradeServices services, Statement locks)
       throws InterruptedException, SQLException {
     String inputs = UpgradeJob.declareInputs("");
+    boolean hasFifthReleaseJobs = !precedesRelease(Release.FIFTH);
+    if (hasFifthReleaseJobs) {
+      submitAndDeleteJob(client);
+      jobIdsByRequestId.putAll(ChangeStreamJobs.runJobs(client, services.getSourceTopic()));
+    }
     new JobRunner(client)
         .runJob(
             SubmitJobRequest.forScript(
@@ -140,8 +150,11 @@ final class UpgradeFixtureGenerator {
           }
           assertThat(client.getJob(jobId).state()).isEqualTo(state);
         });
-    if (System.getProperty("release.name").equals("e39a200f")) {
+    if (!precedesRelease(Release.FOURTH)) {
       jobIdsByRequestId.putAll(CatalogJobs.runJobs(client, services));
+    }
+    if (hasFifthReleaseJobs) {
+      waitForRequestPack(services);
     }
     // f316c2a discards the plan of a stopped job, but a later version that replays the stop from
     // the
@@ -151,6 +164,11 @@ final class UpgradeFixtureGenerator {
       new JobRunner(client).runQuery("SELECT 1");
     }
     jobIdsByRequestId.putAll(InterruptedJobs.runJobs(client, services, locks));
+    if (hasFifthReleaseJobs) {
+      jobIdsByRequestId.put(
+          InterruptedJobs.UNDECIDED_LOAD,
+          InterruptedJobs.startUndecidedLoad(client, services, locks));
+    }
     NodeProcess.killAll(
         cluster.getDefinition().listWorkers().stream()
             .map(worker -> cluster.getProcess(worker.id()))
@@ -161,6 +179,28 @@ final class UpgradeFixtureGenerator {
         "%sCREATE TABLE report %s AS %s"
             .formatted(
                 inputs, UpgradeJob.formatDeltaOptions("report"), UpgradeFixture.BATCH_QUERY));
+  }
+
+  private static boolean precedesRelease(Release release) {
+    return Stream.of(Release.values())
+        .filter(earlier -> earlier.isBefore(release))
+        .anyMatch(earlier -> earlier.getDisplayName().equals(System.getProperty("release.name")));
+  }
+
+  private void submitAndDeleteJob(KeelsonClient client) {
+    String jobId = submitJob(client, UpgradeFixture.ARCHIVED_JOB, UpgradeFixture.ARCHIVED_SCRIPT);
+    client.cancelJob(jobId);
+    client.waitForJob(jobId, _ -> {});
+    client.deleteJob(jobId);
+  }
+
+  private static void waitForRequestPack(UpgradeServices services) throws InterruptedException {
+    Conditions.waitUntil(
+        "a request pack exists",
+        ARCHIVE_TIMEOUT,
+        () ->
+            services.getStore().listObjects(UpgradeJob.ROOT_URI).stream()
+                .anyMatch(object -> object.uri().endsWith(".pack")));
   }
 
   private static SubmitJobRequest createStreamRequest(UpgradeJob job, JobState state) {

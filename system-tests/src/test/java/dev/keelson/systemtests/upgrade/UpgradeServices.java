@@ -64,6 +64,7 @@ final class UpgradeServices implements AutoCloseable {
     for (String table : InterruptedJobs.PARTIAL_JOBS) {
       executeSql("CREATE TABLE %s (k int)".formatted(table));
     }
+    executeSql("CREATE TABLE %s (k int)".formatted(InterruptedJobs.UNDECIDED_LOAD));
     startProxy(POSTGRES_PORT, postgres.getJdbcUrl().substring("jdbc:".length()));
     startProxy(KAFKA_PORT, "kafka://" + kafka.getBootstrapServers());
     executeSql(
@@ -120,6 +121,10 @@ final class UpgradeServices implements AutoCloseable {
   private void writeEventFile(int fileIndex, String lines) {
     store.writeObject(
         "%s/%d.json".formatted(UpgradeJob.EVENTS_URI, fileIndex), lines.getBytes(UTF_8));
+  }
+
+  ObjectStores getStore() {
+    return store;
   }
 
   private static String formatEvent(Random random, int key, long timeSeconds) {

@@ -32,7 +32,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Starts this build on everything that a release stored. */
 @ParameterizedClass
-@ValueSource(strings = {"f316c2a", "272d3c3b", "6661d097", "e39a200f"})
+@ValueSource(strings = {"f316c2a", "272d3c3b", "6661d097", "e39a200f", "f8fc715c"})
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 final class UpgradeTest {
   private static final String INPUTS = UpgradeJob.declareInputs("");
