@@ -13,7 +13,6 @@
 
 Every later class load from that JAR blocks too. JDK-8369019 concerns this pinning. e39a200f has the same virtual threads, and so do workers, which may explain rollout-9.
 
-**Fix.** Open, and not attempted. Platform threads for `ParallelRequests` and the other users of virtual threads would remove the cycle, at a cost in memory.
-A program without Keelson's classes deadlocks in the same way with four carriers, and does not with more carriers than virtual threads.
+**Fix.** No node or client starts a virtual thread; see [platform-threads.md](../../platform-threads.md). A program without Keelson's classes deadlocks in the same way with four carriers.
 
-**Test.** None. To show it deterministically, hold a monitor while a virtual thread and then a class initializer wait for it, pin every carrier on that class, and release the monitor.
+**Test.** `ModuleOrderTest.noClassUsesVirtualThreads` and `LibrariesTest.noLibraryStartsVirtualThreads`.

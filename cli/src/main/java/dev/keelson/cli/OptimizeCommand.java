@@ -122,7 +122,7 @@ public final class OptimizeCommand implements Callable<Integer> {
   /** Waits for all {@code steps}, also after one has failed. */
   private static void runConcurrently(Step... steps) throws IOException {
     List<Future<?>> results = new ArrayList<>();
-    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+    try (ExecutorService executor = Executors.newCachedThreadPool()) {
       for (Step step : steps) {
         results.add(
             executor.submit(

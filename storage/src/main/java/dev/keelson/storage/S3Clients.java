@@ -24,13 +24,16 @@ import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
-import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
+import software.amazon.awssdk.http.SdkHttpClient;
+import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.profiles.ProfileFileSupplier;
 import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.retries.api.BackoffStrategy;
 import software.amazon.awssdk.services.s3.LegacyMd5Plugin;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
 import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.utils.AttributeMap;
 
 /**
  * Configures S3 clients from the standard {@code AWS_*} variables. Region and defaults mode are
@@ -39,8 +42,19 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 final class S3Clients {
   private static final Duration CONNECTION_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration SOCKET_TIMEOUT = Duration.ofSeconds(30);
+
+  /** A server closes an idle connection, and a request that is sent on it then fails. */
+  private static final Duration MAX_CONNECTION_IDLE_TIME = Duration.ofSeconds(5);
+
   private static final long MIN_WRITE_BYTES_PER_SECOND = 200_000;
   private static final int MAX_ATTEMPT_COUNT = 6;
+
+  /**
+   * The delays add up to over 2 s, after which the pool validates an idle connection. After a
+   * restart of the server, all attempts could otherwise fail on connections that it has closed.
+   */
+  private static final BackoffStrategy RETRY_BACKOFF =
+      BackoffStrategy.exponentialDelayHalfJitter(Duration.ofMillis(135), Duration.ofSeconds(20));
 
   /** Throttling counts as an outage once no request to its bucket has succeeded for this long. */
   static final Duration THROTTLING_TIMEOUT = Duration.ofSeconds(60);
@@ -51,9 +65,6 @@ final class S3Clients {
       Map<String, String> environment,
       S3CredentialMonitor credentialMonitor,
       Duration throttlingTimeout) {
-    // The JDK keeps only 5 idle connections per server, so parallel requests would keep
-    // reconnecting.
-    System.getProperties().putIfAbsent("http.maxConnections", "64");
     String region =
         findVariable(environment, "AWS_REGION", "AWS_DEFAULT_REGION").orElse("us-east-1");
     S3ClientBuilder builder =
@@ -61,10 +72,10 @@ final class S3Clients {
             .region(Region.of(region))
             .defaultsMode(DefaultsMode.STANDARD)
             .credentialsProvider(selectCredentials(environment))
-            .httpClientBuilder(
-                UrlConnectionHttpClient.builder()
-                    .connectionTimeout(CONNECTION_TIMEOUT)
-                    .socketTimeout(SOCKET_TIMEOUT))
+            .httpClientBuilder(new HttpClientBuilder())
+            // Waiting for "100 Continue" costs a round trip, which only a large body is worth.
+            .serviceConfiguration(
+                configuration -> configuration.expectContinueThresholdInBytes(1L << 20))
             .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
             .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
             // DeleteObjects needs a checksum, and many compatible servers know only Content-MD5.
@@ -78,6 +89,7 @@ final class S3Clients {
                         .retryStrategy(
                             AwsRetryStrategy.standardRetryStrategy().toBuilder()
                                 .maxAttempts(MAX_ATTEMPT_COUNT)
+                                .backoffStrategy(RETRY_BACKOFF)
                                 // With the breaker, one outage would end all retries until requests
                                 // succeed again.
                                 .circuitBreakerEnabled(false)
@@ -88,6 +100,22 @@ final class S3Clients {
             endpoint -> builder.endpointOverride(URI.create(endpoint)).forcePathStyle(true),
             () -> builder.crossRegionAccessEnabled(true));
     return new BackpressureClient(builder.build(), throttlingTimeout);
+  }
+
+  /** Apache's client can abort a blocked request, which the JDK's HttpURLConnection cannot. */
+  private static final class HttpClientBuilder implements SdkHttpClient.Builder<HttpClientBuilder> {
+    @Override
+    public SdkHttpClient buildWithDefaults(AttributeMap serviceDefaults) {
+      return new InterruptibleHttpClient(
+          Apache5HttpClient.builder()
+              .connectionTimeout(CONNECTION_TIMEOUT)
+              .socketTimeout(SOCKET_TIMEOUT)
+              // The callers and BackpressureClient limit the concurrency.
+              .maxConnections(Integer.MAX_VALUE)
+              .connectionMaxIdleTime(MAX_CONNECTION_IDLE_TIME)
+              .expectContinueEnabled(false)
+              .buildWithDefaults(serviceDefaults));
+    }
   }
 
   static Duration getWriteTimeout(long bodyLength) {

@@ -1,5 +1,6 @@
 package dev.keelson.storage;
 
+import dev.keelson.columnar.BackgroundThreads;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.storage.S3Listing.Cursor;
@@ -8,11 +9,9 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Set;
 import java.util.concurrent.CompletionService;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import software.amazon.awssdk.services.s3.model.S3Object;
@@ -43,7 +42,8 @@ final class S3ParallelListing {
   }
 
   static void visitObjects(S3Listing listing, Consumer<ObjectMetadata> visitor) {
-    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+    try (ExecutorService executor =
+        BackgroundThreads.createExecutor("s3-listing", MAX_CONCURRENCY)) {
       try {
         new S3ParallelListing(listing, executor).visitDirectories(visitor);
       } finally {
@@ -107,12 +107,10 @@ final class S3ParallelListing {
   private Response takeResponse() {
     try {
       pendingCount--;
-      return responses.take().get();
+      return BackgroundThreads.getResult(responses.take());
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new KeelsonException(ErrorCode.CANCELLED, "Interrupted during a listing", e);
-    } catch (ExecutionException e) {
-      throw e.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(e);
     }
   }
 }

@@ -1,5 +1,6 @@
 package dev.keelson.storage;
 
+import dev.keelson.columnar.BackgroundThreads;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.MemoryBudget;
@@ -197,7 +198,7 @@ final class S3Upload extends ObjectUpload {
       PendingPart part = pendingParts.getFirst();
       String entityTag =
           location
-              .executeRequest("write", () -> S3Writes.awaitResponse(location, part.response()))
+              .executeRequest("write", () -> BackgroundThreads.getResult(part.response()))
               .eTag();
       parts.add(CompletedPart.builder().partNumber(parts.size() + 1).eTag(entityTag).build());
       blocks.addAll(pendingParts.removeFirst().blocks());

@@ -1,13 +1,12 @@
 package dev.keelson.storage;
 
-import dev.keelson.columnar.ErrorCode;
-import dev.keelson.columnar.KeelsonException;
+import dev.keelson.columnar.BackgroundThreads;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.HttpURLConnection;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.function.Function;
@@ -35,55 +34,50 @@ final class S3Writes {
   /** Calls {@code request}, which must send {@code body} with the configuration that it gets. */
   <T> T sendBody(
       S3Location location, RequestBody body, Function<AwsRequestOverrideConfiguration, T> request) {
-    return awaitResponse(location, startRequest(location, body, request));
+    boolean hasDigest = bucketsRequiringDigest.contains(location.bucket());
+    try {
+      return request.apply(configureRequest(body, hasDigest));
+    } catch (S3Exception e) {
+      if (isUnnamedRefusal(e)) {
+        checkCredentials(location);
+        // The credentials may have been renewed before the check.
+        return request.apply(configureRequest(body, hasDigest));
+      }
+      if (hasDigest || !isMissingDigestError(e)) {
+        throw e;
+      }
+      T response = request.apply(configureRequest(body, true));
+      bucketsRequiringDigest.add(location.bucket());
+      return response;
+    }
   }
 
-  /**
-   * Starts {@link #sendBody} on a virtual thread. A socket has no write timeout, and the SDK ends a
-   * late attempt by interrupting its thread. Only on a virtual thread does an interrupt end a
-   * blocked write.
-   */
+  /** Runs {@link #sendBody} in the background. */
   <T> Future<T> startRequest(
       S3Location location, RequestBody body, Function<AwsRequestOverrideConfiguration, T> request) {
-    FutureTask<T> task =
-        new FutureTask<>(
-            () -> {
-              boolean hasDigest = bucketsRequiringDigest.contains(location.bucket());
-              try {
-                return request.apply(configureRequest(body, hasDigest));
-              } catch (S3Exception e) {
-                if (isUnnamedRefusal(e)) {
-                  checkCredentials(location);
-                  // The credentials may have been renewed before the check.
-                  return request.apply(configureRequest(body, hasDigest));
-                }
-                if (hasDigest || !isMissingDigestError(e)) {
-                  throw e;
-                }
-                T response = request.apply(configureRequest(body, true));
-                bucketsRequiringDigest.add(location.bucket());
-                return response;
-              }
-            });
-    Thread.ofVirtual().name("s3-write").start(task);
+    FutureTask<T> task = new FutureTask<>(() -> sendBody(location, body, request));
+    BackgroundThreads.startTask("s3-write", task);
     return task;
   }
 
-  private AwsRequestOverrideConfiguration configureRequest(RequestBody body, boolean hasDigest)
-      throws IOException {
-
+  /** A socket has no write timeout, so each attempt gets a time limit. */
+  private AwsRequestOverrideConfiguration configureRequest(RequestBody body, boolean hasDigest) {
     AwsRequestOverrideConfiguration.Builder configuration =
         AwsRequestOverrideConfiguration.builder()
             .apiCallAttemptTimeout(
                 attemptTimeout.apply(body.optionalContentLength().orElseThrow()));
     if (hasDigest) {
-      configuration.putHeader(
-          "Content-MD5", Md5Utils.md5AsBase64(body.contentStreamProvider().newStream()));
+      try {
+        configuration.putHeader(
+            "Content-MD5", Md5Utils.md5AsBase64(body.contentStreamProvider().newStream()));
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
     }
     return configuration.build();
   }
 
-  /** The JDK discards the body of a response that arrives before the request's body is sent. */
+  /** A response that arrives before the request's body is sent may lack its own body. */
   private static boolean isUnnamedRefusal(S3Exception response) {
     return response.statusCode() == HttpURLConnection.HTTP_FORBIDDEN && lacksErrorName(response);
   }
@@ -110,22 +104,5 @@ final class S3Writes {
     return response.statusCode() == HttpURLConnection.HTTP_BAD_REQUEST
         && (lacksErrorName(response)
             || String.valueOf(response.getMessage()).matches("(?is).*content-md5.*"));
-  }
-
-  static <T> T awaitResponse(S3Location location, Future<T> task) {
-    try {
-      return task.get();
-    } catch (InterruptedException e) {
-      task.cancel(true);
-      Thread.currentThread().interrupt();
-      throw new KeelsonException(
-          ErrorCode.CANCELLED, "Cannot write %s: interrupted".formatted(location.getUri()), e);
-    } catch (ExecutionException e) {
-      switch (e.getCause()) {
-        case RuntimeException failure -> throw failure;
-        case Error error -> throw error;
-        case null, default -> throw new IllegalStateException(e);
-      }
-    }
   }
 }

@@ -15,6 +15,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -327,6 +329,38 @@ class S3ServerFaultsTest extends FakeS3Fixture {
     }
 
     assertThat(requestCount).hasValueGreaterThan(1);
+  }
+
+  /** The server stalls before the headers, within the response's body, or within the request's. */
+  @ParameterizedTest
+  @ValueSource(strings = {"headers", "body", "upload"})
+  void endsBlockedRequestOfInterruptedThread(String stalledPart) throws Exception {
+    CountDownLatch requestArrived = new CountDownLatch(1);
+    startServer(
+        exchange -> {
+          if (stalledPart.equals("body")) {
+            exchange.sendResponseHeaders(200, 2);
+            exchange.getResponseBody().write(1);
+            exchange.getResponseBody().flush();
+          }
+          requestArrived.countDown();
+        });
+    FutureTask<?> request =
+        new FutureTask<>(
+            stalledPart.equals("upload")
+                ? () -> store.writeObject("s3://bucket/key", new byte[6 << 20])
+                : () -> store.readObject("s3://bucket/key"),
+            null);
+    Thread thread = Thread.ofPlatform().daemon().start(request);
+    requestArrived.await();
+    assertThat(thread.join(Duration.ofMillis(200))).isFalse();
+
+    thread.interrupt();
+
+    // The socket timeout of 30 s must not be what ends the request.
+    assertThat(thread.join(Duration.ofSeconds(20))).isTrue();
+    assertThat(request.exceptionNow())
+        .hasFieldOrPropertyWithValue("errorCode", ErrorCode.CANCELLED);
   }
 
   @Test

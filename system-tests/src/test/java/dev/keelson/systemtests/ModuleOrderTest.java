@@ -1,5 +1,7 @@
 package dev.keelson.systemtests;
 
+import static com.tngtech.archunit.core.domain.JavaAccess.Predicates.target;
+import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.nameMatching;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
@@ -28,6 +30,8 @@ class ModuleOrderTest {
           "cli",
           "examples",
           "systemtests");
+  private static final String VIRTUAL_THREAD_METHOD_PATTERN =
+      "ofVirtual|startVirtualThread|newVirtualThreadPerTaskExecutor|mapConcurrent";
   private static final JavaClasses CLASSES =
       new ClassFileImporter()
           .withImportOption(new ImportOption.DoNotIncludeTests())
@@ -94,6 +98,15 @@ class ModuleOrderTest {
         .should()
         .dependOnClassesThat()
         .areAssignableTo(ObjectInputStream.class)
+        .check(CLASSES);
+  }
+
+  /** See journal/platform-threads.md. */
+  @Test
+  void noClassUsesVirtualThreads() {
+    noClasses()
+        .should()
+        .accessTargetWhere(target(nameMatching(VIRTUAL_THREAD_METHOD_PATTERN)))
         .check(CLASSES);
   }
 

@@ -47,7 +47,7 @@ public record BatchRun(
     long startTimeNanos = System.nanoTime();
     String jobId = client.submitJob(request);
     try (LeaderCpuMeter cpuMeter = new LeaderCpuMeter(client);
-        ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+        ExecutorService executor = Executors.newCachedThreadPool()) {
       while (!pendingFaults.isEmpty()) {
         JobStatus job = client.pollJob(jobId, POLL_INTERVAL);
         if (job.state().isTerminal()) {

@@ -61,7 +61,7 @@ public final class SmallJobs implements AutoCloseable {
                             }
                             return System.nanoTime() - startTimeNanos;
                           },
-                          Thread::startVirtualThread)));
+                          Thread.ofPlatform().name("small-job").daemon()::start)));
             });
   }
 

@@ -1,5 +1,6 @@
 package dev.keelson.formats.parquet;
 
+import dev.keelson.columnar.BackgroundThreads;
 import dev.keelson.formats.io.BufferPool;
 import dev.keelson.formats.io.ParallelRequests;
 import dev.keelson.formats.io.RangeInput;
@@ -75,7 +76,7 @@ final class FetchedChunks implements AutoCloseable {
   }
 
   void startFetch() {
-    Thread.startVirtualThread(buffers);
+    BackgroundThreads.startTask("parquet-fetch", buffers);
   }
 
   /** Waits for the fetch. The input is valid until {@link #close}. */

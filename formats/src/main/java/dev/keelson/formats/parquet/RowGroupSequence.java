@@ -1,6 +1,7 @@
 package dev.keelson.formats.parquet;
 
 import com.google.common.collect.AbstractIterator;
+import dev.keelson.columnar.BackgroundThreads;
 import dev.keelson.columnar.Field;
 import dev.keelson.formats.FileRead;
 import dev.keelson.formats.io.ParallelRequests;
@@ -83,7 +84,7 @@ final class RowGroupSequence extends AbstractIterator<RowGroupSequence.Entry> {
         footer.run();
         break;
       }
-      Thread.startVirtualThread(footer);
+      BackgroundThreads.startTask("parquet-footer", footer);
     }
     return ParallelRequests.getResult(footers.remove());
   }

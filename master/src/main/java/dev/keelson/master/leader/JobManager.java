@@ -1,5 +1,6 @@
 package dev.keelson.master.leader;
 
+import dev.keelson.columnar.BackgroundThreads;
 import dev.keelson.master.admission.ResourceGroups;
 import dev.keelson.master.commit.LeaderContext;
 import dev.keelson.master.commit.ReadIsolation;
@@ -26,7 +27,6 @@ import java.util.List;
 import java.util.SequencedMap;
 import java.util.concurrent.CancellationException;
 import java.util.function.Consumer;
-import java.util.stream.Gatherers;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -159,13 +159,11 @@ public final class JobManager {
     StoredBatchPlan stored =
         new StoredBatchPlan(
                 readPlan(job),
-                job.getPlanStepsList().stream()
-                    .gather(
-                        Gatherers.mapConcurrent(
-                            MAX_CONCURRENT_READ_COUNT,
-                            step ->
-                                blobs.takePrefetchedBlob(step, PlanStep.class, PlanStep.parser())))
-                    .toList())
+                BackgroundThreads.mapConcurrently(
+                    "plan-read",
+                    MAX_CONCURRENT_READ_COUNT,
+                    job.getPlanStepsList(),
+                    step -> blobs.takePrefetchedBlob(step, PlanStep.class, PlanStep.parser())))
             .upgradePlan(job.getSubmission());
     return new BatchJobManager.BatchJob(
         stored.plan(),

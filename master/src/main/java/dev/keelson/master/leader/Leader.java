@@ -1,5 +1,6 @@
 package dev.keelson.master.leader;
 
+import dev.keelson.columnar.BackgroundThreads;
 import dev.keelson.master.access.GrantEnforcer;
 import dev.keelson.master.access.TokenRecorder;
 import dev.keelson.master.catalog.CatalogMaintainer;
@@ -17,7 +18,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -172,8 +172,7 @@ public final class Leader {
   }
 
   private static ExecutorService createDeletionThreads() {
-    return Executors.newFixedThreadPool(
-        DELETION_THREAD_COUNT, Thread.ofVirtual().name("leader-deletion-", 0).factory());
+    return BackgroundThreads.createExecutor("leader-deletion", DELETION_THREAD_COUNT);
   }
 
   private void maintainStreamJobs() {

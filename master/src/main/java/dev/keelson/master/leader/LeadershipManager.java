@@ -130,7 +130,10 @@ public final class LeadershipManager implements LeadershipListener, AutoCloseabl
     gateway.beginEpoch(newLeader.getWorkerReceiver());
     if (!isNewCluster && state.getCluster().getProtocolVersion() < ProtocolVersions.CURRENT.max()) {
       upgradeThread =
-          Thread.ofVirtual().name("leader-upgrade").start(() -> upgradeMonitor.accept(log));
+          Thread.ofPlatform()
+              .name("leader-upgrade")
+              .daemon()
+              .start(() -> upgradeMonitor.accept(log));
     }
   }
 

@@ -221,7 +221,12 @@ public final class PlanningSupervisor {
           endAttempt();
         } else {
           // A planner in an uninterruptible call must not delay the response.
-          var _ = Thread.startVirtualThread(this::endAttempt).join(STOP_TIMEOUT);
+          var _ =
+              Thread.ofPlatform()
+                  .name("planner-stop")
+                  .daemon()
+                  .start(this::endAttempt)
+                  .join(STOP_TIMEOUT);
         }
       }
     }

@@ -1,6 +1,7 @@
 package dev.keelson.planner.analysis;
 
 import com.google.common.base.Throwables;
+import dev.keelson.columnar.BackgroundThreads;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.protocol.plan.TableDefinition;
@@ -13,7 +14,6 @@ import dev.keelson.storage.ObjectUris;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.regex.Pattern;
 
@@ -25,7 +25,7 @@ final class SchemaPrefetcher implements AutoCloseable {
   private static final int MAX_CONCURRENCY = 4;
 
   private final ExecutorService executor =
-      Executors.newFixedThreadPool(MAX_CONCURRENCY, Thread.ofVirtual().factory());
+      BackgroundThreads.createExecutor("schema-prefetch", MAX_CONCURRENCY);
   private final String script;
   private final ConnectorRegistry connectors;
   private int candidateCount;

@@ -1,5 +1,6 @@
 package dev.keelson.protocol.transport;
 
+import dev.keelson.columnar.BackgroundThreads;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
@@ -166,7 +167,7 @@ public final class Transport implements AutoCloseable {
       attempt.run();
     } else {
       // A name lookup can block for seconds, which would stall every connection of an I/O thread.
-      Thread.startVirtualThread(attempt);
+      BackgroundThreads.startDetachedTask("name-lookup", attempt);
     }
     return result;
   }

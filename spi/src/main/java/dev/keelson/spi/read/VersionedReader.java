@@ -3,6 +3,7 @@ package dev.keelson.spi.read;
 import com.google.common.base.Preconditions;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
+import dev.keelson.columnar.BackgroundThreads;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.protocol.SourceRanges;
 import dev.keelson.protocol.plan.SourceVersion;
@@ -18,7 +19,6 @@ import java.util.OptionalLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -154,9 +154,8 @@ public abstract class VersionedReader implements StreamReader {
   private void listNextSteps(Deque<Unit> remainingUnits) {
     List<Unit> nextUnits = remainingUnits.stream().limit(PREFETCHED_UNIT_COUNT).toList();
     for (List<Step> unitSteps :
-        nextUnits.stream()
-            .gather(Gatherers.mapConcurrent(PREFETCHED_UNIT_COUNT, unit -> unit.stepLister().get()))
-            .toList()) {
+        BackgroundThreads.mapConcurrently(
+            "step-listing", PREFETCHED_UNIT_COUNT, nextUnits, unit -> unit.stepLister().get())) {
       int unitIndex = remainingUnits.remove().index();
       for (int index = 0; index < unitSteps.size(); index++) {
         if (encodePosition(unitIndex, index) >= getPosition(unitIndex)) {

@@ -1,5 +1,6 @@
 package dev.keelson.systemtests.harness;
 
+import dev.keelson.columnar.BackgroundThreads;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -53,7 +54,7 @@ public final class TcpProxy implements AutoCloseable {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    Thread.startVirtualThread(this::acceptConnections);
+    BackgroundThreads.startDetachedTask("tcp-proxy", this::acceptConnections);
   }
 
   public int getPort() {
@@ -75,7 +76,7 @@ public final class TcpProxy implements AutoCloseable {
     try {
       while (true) {
         Socket client = serverSocket.accept();
-        Thread.startVirtualThread(() -> serveConnection(client));
+        BackgroundThreads.startDetachedTask("tcp-proxy", () -> serveConnection(client));
       }
     } catch (IOException e) {
       // close() closed serverSocket.
@@ -89,7 +90,8 @@ public final class TcpProxy implements AutoCloseable {
       waitUntilUnblocked();
       target.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), targetPort));
       ChunkFilter filter = filterFactory.get();
-      Thread.startVirtualThread(() -> forwardBytes(target, client, filter, false));
+      BackgroundThreads.startDetachedTask(
+          "tcp-proxy", () -> forwardBytes(target, client, filter, false));
       forwardBytes(client, target, filter, true);
     } catch (IOException | InterruptedException e) {
       closeSockets(List.of(client, target));

@@ -3,6 +3,7 @@ package dev.keelson.worker.copy;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.keelson.columnar.BackgroundThreads;
 import dev.keelson.columnar.MemoryReservation;
 import dev.keelson.protocol.FailureCodec;
 import dev.keelson.protocol.control.TableCopyCommand;
@@ -122,7 +123,7 @@ public final class TableCopyRuntime implements AutoCloseable {
   private void cancelCopy(String uri) {
     TableCopier copier = copiersByUri.remove(uri);
     if (copier != null) {
-      Thread.ofVirtual().name("table-copy-cancellation").start(copier::cancel);
+      BackgroundThreads.startDetachedTask("table-copy-cancellation", copier::cancel);
     }
   }
 

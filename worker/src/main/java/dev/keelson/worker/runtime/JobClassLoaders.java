@@ -1,5 +1,6 @@
 package dev.keelson.worker.runtime;
 
+import dev.keelson.columnar.BackgroundThreads;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.execution.migration.DeploymentCheck;
@@ -61,7 +62,7 @@ public final class JobClassLoaders {
       loadersByJob.remove(endedJobIds.removeFirst());
     }
     if (loader != null) {
-      Thread.startVirtualThread(loader::closeLoader);
+      BackgroundThreads.startDetachedTask("class-loader-close", loader::closeLoader);
     }
   }
 

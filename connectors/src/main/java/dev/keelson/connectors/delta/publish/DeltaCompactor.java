@@ -176,7 +176,6 @@ final class DeltaCompactor {
         };
     schemaFingerprint = snapshot.getSchemaFingerprint();
     lastUpsertVersion = snapshot.getVersion();
-    // Seconds of computation would occupy a carrier of virtual threads.
     rewrite =
         new Rewrite(result, Thread.ofPlatform().daemon().name("delta-compaction").start(task));
   }

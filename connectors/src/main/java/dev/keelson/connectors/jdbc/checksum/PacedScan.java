@@ -1,5 +1,6 @@
 package dev.keelson.connectors.jdbc.checksum;
 
+import dev.keelson.columnar.BackgroundThreads;
 import dev.keelson.columnar.KeelsonException;
 import java.time.Duration;
 import java.util.Optional;
@@ -29,7 +30,7 @@ public final class PacedScan {
   public Optional<String> pollWarning() {
     if (!isScanning && System.nanoTime() - nextScanNanos >= 0) {
       isScanning = true;
-      Thread.ofVirtual().name("postgres-checksum-scan").start(this::runScan);
+      BackgroundThreads.startDetachedTask("postgres-checksum-scan", this::runScan);
     }
     return warning;
   }

@@ -1,6 +1,7 @@
 package dev.keelson.connectors.jdbc.metadata;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.keelson.columnar.BackgroundThreads;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -29,7 +30,8 @@ final class SessionWatchdog implements AutoCloseable {
           session
               .execute("SELECT %s, pg_backend_pid(), pg_is_in_recovery()".formatted(SERVER_START))
               .getFirst();
-      Thread.startVirtualThread(() -> watchSession(session, backend, interval));
+      BackgroundThreads.startDetachedTask(
+          "postgres-watchdog", () -> watchSession(session, backend, interval));
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.keelson.connectors.jdbc.publish.copy;
 
+import dev.keelson.columnar.BackgroundThreads;
 import dev.keelson.columnar.ByteWriter;
 import dev.keelson.columnar.RowBatch;
 import java.sql.Connection;
@@ -92,7 +93,7 @@ public final class CopyStatement {
   private void abortUnlessSent(boolean isSent) {
     try {
       if (!isSent) {
-        connection.abort(Thread::startVirtualThread);
+        connection.abort(task -> BackgroundThreads.startDetachedTask("postgres-abort", task));
       }
     } catch (SQLException e) {
       throw new IllegalStateException("The driver refused to abort a connection", e);
