@@ -77,6 +77,97 @@ class SubPartitionTest {
     }
   }
 
+  /** Each worker orders its maps by another number of sub-partitions, and replicas mix them. */
+  @ParameterizedTest
+  @MethodSource("generateSeeds")
+  void deliversEachRowOnceFromMapsOfAnyOrder(long seed) throws Exception {
+    SplittableRandom random = new SplittableRandom(seed);
+    TestStages job =
+        new TestStages(
+            seed % 3 == 0 ? 24 : random.nextInt(2, 8),
+            List.of(0, 700, 9_000, 90_000).get((int) seed % 4),
+            seed % 3 == 0 ? 33 : random.nextInt(1, 5),
+            false);
+    int count = 2 << random.nextInt(4);
+    try (TestWorkers workers = new TestWorkers(directory, 3, random.nextBoolean())) {
+      for (int map = 0; map < job.mapCount(); map++) {
+        for (int copy = random.nextInt(2), worker = random.nextInt(3); copy >= 0; copy--) {
+          int holder = (worker + copy) % 3;
+          runOrderedMap(workers, holder, job, map, count << holder >> 1);
+          if (random.nextInt(4) == 0) {
+            workers.leader.waitForResult(workers.assignReplication((worker + 2) % 3, map, holder));
+          }
+        }
+      }
+      List<RangeRead> reads = new ArrayList<>();
+      for (int start = 0; start < Math.min(3, job.partitionCount()) * count; ) {
+        int end = random.nextInt(start, (start / count + 1) * count) + 1;
+        int worker = random.nextInt(3);
+        workers.sendSources(worker, 0, 1, 2);
+        reads.add(
+            readRange(workers, worker, createReadStage(job, count), job.createReduceTask(start, end)));
+        start = end;
+      }
+
+      reads.forEach(read -> assertHasRange(workers, job, read));
+    }
+  }
+
+  /** The sub-partitions have several pages of the index, and the maps several runs. */
+  @Test
+  void servesOrderedMapsWithoutASplit() throws Exception {
+    TestStages job = new TestStages(2, 700_000, 33, false);
+    try (TestWorkers workers = new TestWorkers(directory, 2)) {
+      runOrderedMap(workers, 0, job, 0, 16);
+      runOrderedMap(workers, 0, job, 1, 16);
+      workers.leader.waitForResult(workers.assignReplication(1, 1, 0));
+      workers.sendSources(1, 0, 1);
+
+      for (int partition : List.of(0, 15, 16, 32)) {
+        Task task = job.createReduceTask(4 * partition + 1, 4 * partition + 4);
+        assertHasRange(workers, job, readRange(workers, 1, createReadStage(job, 4), task));
+      }
+      StageDefinition.Builder wholeStage = job.createReduceStage().toBuilder();
+      wholeStage.getStageBuilder().setStageId(2);
+      AttemptId wholeRead = workers.assignTask(1, wholeStage.build(), 0, job.createReduceTask(7, 20));
+
+      assertHasRange(workers, job, new RangeRead(wholeRead, 33, 7, 20));
+      assertThat(workers.getMetric(0, "keelson_shuffle_splits_total")).isZero();
+      assertThat(workers.getMetric(1, "keelson_shuffle_splits_total")).isZero();
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void reportsADamagedOrderedMapAsLost(ShuffleTest.Damage damage) throws Exception {
+    try (TestWorkers workers = new TestWorkers(directory, 2)) {
+      AttemptId damagedMap = runOrderedMap(workers, 0, LARGE_JOB, 0, 8);
+      damage.applyDamage(workers.listFiles("worker-0/shuffle").getFirst());
+      runOrderedMap(workers, 0, LARGE_JOB, 1, 8);
+      workers.sendSources(1, 0);
+      RangeRead read =
+          readRange(workers, 1, createReadStage(LARGE_JOB, 8), LARGE_JOB.createReduceTask(0, 8));
+
+      workers.leader.waitUntilLost(damagedMap);
+      runOrderedMap(workers, 0, LARGE_JOB, 0, 8);
+      workers.sendSources(1, 0);
+
+      assertHasRange(workers, LARGE_JOB, read);
+    }
+  }
+
+  /** A worker keeps the {@code subPartitionCount} of its first map. */
+  private static AttemptId runOrderedMap(
+      TestWorkers workers, int worker, TestStages job, int map, int subPartitionCount) {
+    StageDefinition.Builder stage = job.createMapStage().toBuilder();
+    stage
+        .getFragmentBuilder()
+        .getNodesBuilder(1)
+        .getExchangeWriteBuilder()
+        .setSubPartitionCount(subPartitionCount);
+    return workers.runMap(worker, stage.build(), map, job.createMapTask(map));
+  }
+
   @Test
   void splitsAPartitionOnceAndDeletesItAfterItsLastNeededRange() throws Exception {
     StageDefinition stage = createReadStage(LARGE_JOB, 8);

@@ -93,7 +93,16 @@ final class SubPartitionLayout {
         .mapToInt(leaf -> Math.clamp(getStoredCount(leaf), 1, maxUsefulCount))
         .filter(count -> count >= minCount && sizing.isCountSufficient(partition, count))
         .min()
-        .orElseGet(() -> Math.max(minCount, sizing.chooseCount(partition, countSources())));
+        .orElseGet(() -> chooseUnstoredCount(partition, minCount));
+  }
+
+  /** Prefers a count that the maps have kept apart to a larger one, which would need a split. */
+  private int chooseUnstoredCount(SubPartitionSizing.Partition partition, int minCount) {
+    int count = Math.max(minCount, sizing.chooseCount(partition, countSources()));
+    int orderedCount = plan.getLayout(largestLeaf).getOrderedSubPartitionCount();
+    return orderedCount >= Math.max(2, minCount) && sizing.isCountSufficient(partition, orderedCount)
+        ? Math.min(count, orderedCount)
+        : count;
   }
 
   /** Returns the most rows that one of {@code nodes} holds until the leaves end, in all tasks. */

@@ -106,13 +106,24 @@ public final class MapOutput {
     }
   }
 
-  /** Appends one sub-partition of a stored view, which needs no split for {@code read}. */
-  void appendSubPartition(SliceRead read, int subPartition, SliceData target) {
-    SubPartitioning partitioning = read.getSubPartitioning();
-    int width = partitioning.getStoredSubPartitionCount() / partitioning.getSubPartitionCount();
+  /** Returns the sub-partitions per partition that this output of a shuffle keeps apart. */
+  int getSubPartitionCount(int nodeIndex) {
+    return getSegments(nodeIndex).stream().mapToInt(Segment::getSubPartitionCount).min().orElse(1);
+  }
+
+  /** Appends the sub-partitions {@code [start, end)}, which need no split for {@code read}. */
+  void appendSubPartitions(SliceRead read, int start, int end, SliceData target) {
+    int count = read.getSubPartitioning().getSubPartitionCount();
+    int storedWidth = read.getSubPartitioning().getStoredSubPartitionCount() / count;
     for (Segment segment : segments) {
-      if (segment.getNodeIndex() == read.getNodeIndex()
-          && segment.getSubPartition() / width == subPartition) {
+      if (segment.getNodeIndex() != read.getNodeIndex()) {
+        continue;
+      }
+      if (storedWidth == 0) {
+        int width = segment.getSubPartitionCount() / count;
+        segment.appendSubPartitions(start * width, end * width, target);
+      } else if (segment.getSubPartition() / storedWidth >= start
+          && segment.getSubPartition() / storedWidth < end) {
         segment.appendPartitions(0, 1, target);
       }
     }
@@ -137,7 +148,7 @@ public final class MapOutput {
     OutputFiles.readFooter(content);
     SliceData data = new SliceData();
     for (Segment segment : segments) {
-      segment.readIndex(0, segment.getPartitionCount());
+      segment.verifyIndex();
       segment.appendPartitions(0, segment.getPartitionCount(), data);
     }
     BlockReader.verifyRows(data);

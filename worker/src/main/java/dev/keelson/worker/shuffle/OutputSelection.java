@@ -1,5 +1,7 @@
 package dev.keelson.worker.shuffle;
 
+import dev.keelson.worker.shuffle.pull.FilePrefetcher;
+import java.util.IntSummaryStatistics;
 import dev.keelson.protocol.plan.SubPartitioning;
 import dev.keelson.protocol.shuffle.SliceRead;
 import java.util.ArrayList;
@@ -16,11 +18,17 @@ final class OutputSelection {
   private final PartitionMerger.@Nullable SegmentSet groupedSegments;
   private final List<Segment> ungroupedSegments = new ArrayList<>();
   private final int[] groupedMapIndexes;
+  private final int nodeIndex;
+  // The fewest and the most sub-partitions per partition that an output keeps apart.
+  private final IntSummaryStatistics subPartitionCounts;
   private long byteCount;
   private int partitionCount = 1;
 
   OutputSelection(List<MapOutput> outputs, int nodeIndex) {
     this.outputs = outputs;
+    this.nodeIndex = nodeIndex;
+    this.subPartitionCounts =
+        outputs.stream().mapToInt(output -> output.getSubPartitionCount(nodeIndex)).summaryStatistics();
     List<Segment> segments = new ArrayList<>();
     List<MapOutput> groupedOutputs = new ArrayList<>();
     for (MapOutput output : outputs) {
@@ -43,6 +51,38 @@ final class OutputSelection {
 
   List<MapOutput> getOutputs() {
     return outputs;
+  }
+
+  /** Returns whether some output is not divided finely enough for {@code read}. */
+  boolean needsSplit(SliceRead read) {
+    return SubPartitioner.needsSplit(read)
+        && subPartitionCounts.getMin() < read.getSubPartitioning().getSubPartitionCount();
+  }
+
+  /** Returns the outputs that need a split for {@code read}, or those that need none. */
+  OutputSelection filterOutputs(SliceRead read, boolean needsSplit) {
+    int count = read.getSubPartitioning().getSubPartitionCount();
+    if (needsSplit ? subPartitionCounts.getMax() < count : !needsSplit(read)) {
+      return this;
+    }
+    return new OutputSelection(
+        outputs.stream()
+            .filter(output -> (output.getSubPartitionCount(nodeIndex) < count) == needsSplit)
+            .toList(),
+        nodeIndex);
+  }
+
+  /** Starts to load the sub-partitions of {@code read}, which need no split, from the disk. */
+  void prefetchSubPartitions(SliceRead read) {
+    SliceData data = new SliceData();
+    for (MapOutput output : outputs) {
+      output.appendSubPartitions(read, read.getPartitionStart(), read.getPartitionEnd(), data);
+    }
+    for (Chunk chunk : data.getChunks()) {
+      if (chunk instanceof Chunk.InFile(SharedFile file, long position, long length)) {
+        FilePrefetcher.prefetchRange(file.getPath(), position, length);
+      }
+    }
   }
 
   boolean needsDiskAccess(SliceRead read) {
@@ -88,7 +128,7 @@ final class OutputSelection {
     for (MapOutput output : ungroupedOutputs) {
       for (int index = read.getPartitionStart(); index < read.getPartitionEnd(); index++) {
         if (read.hasSubPartitioning()) {
-          output.appendSubPartition(read, index, data);
+          output.appendSubPartitions(read, index, index + 1, data);
         } else {
           output.appendPartitions(read.getNodeIndex(), index, index + 1, data);
         }

@@ -174,9 +174,25 @@ public final class PartitionSplitter implements AutoCloseable {
 
   private CompletableFuture<RetainedData> readSplit(SliceRead read) {
     OutputSelection selection = outputs.selectOutputs(read);
-    return selection.getOutputs().isEmpty()
-        ? CompletableFuture.completedFuture(new RetainedData(new SliceData()))
-        : acquireSplit(read, selection).selectRange(read);
+    OutputSelection unordered = selection.filterOutputs(read, true);
+    OutputSelection ordered = selection.filterOutputs(read, false);
+    CompletableFuture<RetainedData> split =
+        unordered.getOutputs().isEmpty()
+            ? CompletableFuture.completedFuture(new RetainedData(new SliceData()))
+            : acquireSplit(read, unordered).selectRange(read);
+    return ordered.getOutputs().isEmpty()
+        ? split
+        : split.thenApplyAsync(data -> addOrderedOutputs(read, ordered, data), this::execute);
+  }
+
+  private RetainedData addOrderedOutputs(SliceRead read, OutputSelection ordered, RetainedData split) {
+    // The answer for a failed split has the whole partition of all outputs.
+    if (split.data().getMapCount() > 0 && !split.data().isDivided()) {
+      return split;
+    }
+    return new RetainedData(
+        SliceData.concatenate(List.of(split.data(), outputs.selectData(read, ordered))),
+        split::releaseData);
   }
 
   private synchronized Split acquireSplit(SliceRead read, OutputSelection selection) {

@@ -336,7 +336,7 @@ public final class ShuffleFetcher {
   }
 
   private void executeRound(ExchangeInput input, FetchPlan.Round round) {
-    if (SubPartitioner.needsSplit(round.read())) {
+    if (outputs.needsSplit(round.read())) {
       // All sources split the partition at the same time.
       sendReads(input, round);
       awaitLocalRead(

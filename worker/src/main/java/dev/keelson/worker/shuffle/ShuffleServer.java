@@ -117,7 +117,7 @@ public final class ShuffleServer implements ConnectionAcceptor {
           addResponseLater(read, proxy.answerRead(read));
         } else if (read.getRelaySourceIdsCount() > 0) {
           addResponseLater(read, broadcasts.relayBroadcast(read));
-        } else if (SubPartitioner.needsSplit(read)) {
+        } else if (outputs.needsSplit(read)) {
           awaitSplit(read);
         } else {
           addResponse(new PendingResponse(read, null));

@@ -1,5 +1,6 @@
 package dev.keelson.worker.shuffle;
 
+import java.util.Collections;
 import com.google.protobuf.ByteString;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.ByteReader;
@@ -43,7 +44,10 @@ public final class SliceData {
     for (SliceData part : parts) {
       part.streamMaps().forEach(maps::set);
       result.takeMissingMaps(part, maps);
-      result.mapRowCounts.addAll(part.mapRowCounts);
+      result.mapRowCounts.addAll(
+          part.mapRowCounts.isEmpty()
+              ? Collections.nCopies(part.partitions.getRangeCount(), ByteString.EMPTY)
+              : part.mapRowCounts);
     }
     return result;
   }

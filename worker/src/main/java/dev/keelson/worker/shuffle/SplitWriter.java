@@ -1,5 +1,8 @@
 package dev.keelson.worker.shuffle;
 
+import dev.keelson.execution.ColumnIndexes;
+import dev.keelson.columnar.ByteReader;
+import dev.keelson.columnar.BlockScatterer;
 import com.google.protobuf.ByteString;
 import dev.keelson.columnar.ArrayArena;
 import dev.keelson.columnar.BatchConsumer;
@@ -33,18 +36,15 @@ final class SplitWriter {
   private final ChunkStore store;
   private final long maxRunBytes;
   private final Runnable batchListener;
-  // Per sub-partition: 1 if a task reads it, otherwise 0.
-  private final int[] neededFlags;
-  private final boolean dropsRows;
+  // Per sub-partition: its index if a task reads it, otherwise NO_PARTITION.
+  private final int[] destinations;
   private final SliceData[] pieces;
   private final ByteWriter[] mapRowCounts;
   private final long[] currentMapRowCounts;
   private final PackedBlockEncoder encoder = new PackedBlockEncoder();
   private final ByteWriter buffer = new ByteWriter(0);
   private final List<Chunk> runChunks = new ArrayList<>();
-  private final ArrayArena arena = ArrayArena.createReusing();
-  private @Nullable RowScatterer scatterer;
-  private int[] selectedRows = {};
+  private final BlockScatterer scatterer;
 
   /**
    * Creates a writer of the partition of {@code read}.
@@ -63,12 +63,14 @@ final class SplitWriter {
     this.store = store;
     this.maxRunBytes = maxRunBytes;
     this.batchListener = batchListener;
-    this.neededFlags = new int[count];
-    this.dropsRows = neededIndexes.cardinality() < count;
+    this.destinations = new int[count];
+    this.scatterer =
+        new BlockScatterer(
+            ColumnIndexes.toArray(read.getSubPartitioning().getHashColumnsList()), count, this::computeDestinations);
     this.pieces = new SliceData[count];
     this.mapRowCounts = new ByteWriter[count];
     this.currentMapRowCounts = new long[count];
-    neededIndexes.stream().forEach(index -> neededFlags[index] = 1);
+    Arrays.setAll(destinations, index -> neededIndexes.get(index) ? index : BlockScatterer.NO_PARTITION);
     Arrays.setAll(pieces, _ -> new SliceData());
     Arrays.setAll(mapRowCounts, _ -> new ByteWriter(0));
   }
@@ -80,7 +82,8 @@ final class SplitWriter {
    */
   SliceData splitGroups(List<SliceData> groups) {
     for (SliceData group : groups) {
-      BlockReader.decodeRows(group, BatchConsumer.createNonRetaining(this::addBatch));
+      BlockReader.readBlocks(group, this::addBlock);
+ scatterer.flushBlocks();
       for (int index = 0; index < pieces.length; index++) {
         mapRowCounts[index].writeVarint(currentMapRowCounts[index]);
         currentMapRowCounts[index] = 0;
@@ -102,52 +105,33 @@ final class SplitWriter {
     return result;
   }
 
-  private void addBatch(RowBatch batch) {
-    batchListener.run();
-    int[] indexes = partitioner.computeIndexes(batch);
-    RowBatch rows = dropsRows ? selectNeededRows(batch, indexes) : batch;
-    for (int row = 0; row < rows.getRowCount(); row++) {
-      currentMapRowCounts[indexes[row]]++;
-    }
-    if (scatterer == null) {
-      scatterer =
-          new RowScatterer(
-              RowPacker.forBlocks(batch.getColumns().stream().map(Column::getLayout).toList()),
-              pieces.length);
-    }
-    scatterer.addRows(rows, indexes);
-    arena.releaseArrays();
+  private int addBlock(ByteReader block) {
+    int rowCount = scatterer.addBlock(block);
     if (scatterer.getRetainedBytes() >= maxRunBytes
         || scatterer.getRowCount()
             >= Math.max(MIN_RUN_ROW_COUNT, TARGET_BLOCK_ROW_COUNT * pieces.length)) {
       writeRun();
     }
+    return rowCount;
   }
 
-  /** Returns the rows of the needed sub-partitions, and moves their indexes to the front. */
-  private RowBatch selectNeededRows(RowBatch batch, int[] indexes) {
-    if (selectedRows.length < indexes.length) {
-      selectedRows = new int[indexes.length];
-    }
-    int count = 0;
-    for (int row = 0; row < batch.getRowCount(); row++) {
+  private int[] computeDestinations(RowBatch keys) {
+    batchListener.run();
+    int[] indexes = partitioner.computeKeyIndexes(keys);
+    for (int row = 0; row < keys.getRowCount(); row++) {
       int index = indexes[row];
-      selectedRows[count] = row;
-      indexes[count] = index;
-      count += neededFlags[index];
+      indexes[row] = destinations[index];
+      currentMapRowCounts[index] += ~destinations[index] >>> (Integer.SIZE - 1);
     }
-    return batch.gather(selectedRows, 0, count, arena);
+    return indexes;
   }
 
   private void writeRun() {
-    if (scatterer == null || scatterer.getRowCount() == 0) {
-      return;
-    }
     long[] byteCounts = new long[pieces.length];
     try (PartitionedRows rows = scatterer.sortRows()) {
       for (int index = 0; index < pieces.length; index++) {
         pieces[index].addRows(rows.getRowCount(index));
-        byteCounts[index] = encoder.writeBlocks(rows, index, index + 1, this::addBlock);
+        byteCounts[index] = encoder.writeBlocks(rows, index, index + 1, this::writeBlock);
       }
     }
     flushBuffer();
@@ -158,7 +142,7 @@ final class SplitWriter {
     runChunks.clear();
   }
 
-  private void addBlock(byte[] bytes, int length) {
+  private void writeBlock(byte[] bytes, int length) {
     for (int position = 0; position < length; ) {
       int count = Math.min(length - position, MAX_WRITE_BYTES - buffer.getSize());
       buffer.writeBytes(bytes, position, count);

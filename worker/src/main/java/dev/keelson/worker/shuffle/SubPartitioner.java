@@ -1,5 +1,6 @@
 package dev.keelson.worker.shuffle;
 
+import java.util.stream.IntStream;
 import dev.keelson.columnar.ArrayArena;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.ErrorCode;
@@ -27,7 +28,7 @@ final class SubPartitioner {
     this.firstSubPartition = getFirstSubPartition(read);
   }
 
-  /** Returns whether the outputs that {@code read} selects are not yet divided finely enough. */
+  /** Returns whether {@code read} needs a split of each output that is not ordered for it. */
   static boolean needsSplit(SliceRead read) {
     return read.getSubPartitioning().getSubPartitionCount()
         > read.getSubPartitioning().getStoredSubPartitionCount();
@@ -61,12 +62,21 @@ final class SubPartitioner {
    * call reuses.
    */
   int[] computeIndexes(RowBatch batch) {
+    return computeIndexes(batch, hashColumns);
+  }
+
+  /** As {@link #computeIndexes(RowBatch)}, for a batch of only the hash columns. */
+  int[] computeKeyIndexes(RowBatch keys) {
+    return computeIndexes(keys, IntStream.range(0, hashColumns.length).toArray());
+  }
+
+  private int[] computeIndexes(RowBatch batch, int[] keyColumns) {
     int rowCount = batch.getRowCount();
     if (indexes.length < rowCount) {
       indexes = new int[rowCount + rowCount / 8];
       hashes = new long[indexes.length];
     }
-    RowHasher.hashRows(batch, hashColumns, hashes);
+    RowHasher.hashRows(batch, keyColumns, hashes);
     int indexBits = 0;
     for (int row = 0; row < rowCount; row++) {
       indexes[row] = RowHasher.getPartition(hashes[row], totalCount) - firstSubPartition;
