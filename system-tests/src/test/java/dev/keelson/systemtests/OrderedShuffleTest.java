@@ -21,7 +21,9 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Compares a job whose maps order their rows by sub-partition with DuckDB, through three faults. */
+/**
+ * Compares a job whose maps order their rows by sub-partition with DuckDB, through three faults.
+ */
 @Timeout(240)
 class OrderedShuffleTest {
   /**
@@ -105,7 +107,8 @@ class OrderedShuffleTest {
   private SubmitJobRequest createRequest(Path barrier) throws Exception {
     return SubmitJobRequest.forScript(
             FaultFunctions.buildDeclarations(directory.resolve("functions"))
-                + "CREATE TABLE numbers WITH ('connector' = 'range', 'end' = '%d');".formatted(ROW_COUNT)
+                + "CREATE TABLE numbers WITH ('connector' = 'range', 'end' = '%d');"
+                    .formatted(ROW_COUNT)
                 + VIEWS
                 + QUERY)
         .withOptions(

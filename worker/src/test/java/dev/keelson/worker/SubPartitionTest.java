@@ -105,7 +105,8 @@ class SubPartitionTest {
         int worker = random.nextInt(3);
         workers.sendSources(worker, 0, 1, 2);
         reads.add(
-            readRange(workers, worker, createReadStage(job, count), job.createReduceTask(start, end)));
+            readRange(
+                workers, worker, createReadStage(job, count), job.createReduceTask(start, end)));
         start = end;
       }
 
@@ -129,7 +130,8 @@ class SubPartitionTest {
       }
       StageDefinition.Builder wholeStage = job.createReduceStage().toBuilder();
       wholeStage.getStageBuilder().setStageId(2);
-      AttemptId wholeRead = workers.assignTask(1, wholeStage.build(), 0, job.createReduceTask(7, 20));
+      AttemptId wholeRead =
+          workers.assignTask(1, wholeStage.build(), 0, job.createReduceTask(7, 20));
 
       assertHasRange(workers, job, new RangeRead(wholeRead, 33, 7, 20));
       assertThat(workers.getMetric(0, "keelson_shuffle_splits_total")).isZero();

@@ -56,7 +56,9 @@ public record NightlyChecks(JobRunner runner) {
 
   /** Returns the row count and the sum of 64-bit row hashes of each output. */
   public List<List<String>> computeDigests(String outputUri) {
-    return GalvorJobs.NIGHTLY_OUTPUTS.stream().map(table -> computeDigest(outputUri + "/" + table)).toList();
+    return GalvorJobs.NIGHTLY_OUTPUTS.stream()
+        .map(table -> computeDigest(outputUri + "/" + table))
+        .toList();
   }
 
   private List<String> computeDigest(String tableUri) {

@@ -121,7 +121,8 @@ public record NightRun(
   private void verifyBatch(NightlyChecks checks, List<BatchRun> runs, Consumer<String> log) {
     checks.checkTotals(input, runs.getLast().outputUri());
     log.accept("Verified: the invoice totals agree with the scans.");
-    log.accept("Row counts and sums of row hashes: " + checks.computeDigests(runs.getLast().outputUri()));
+    log.accept(
+        "Row counts and sums of row hashes: " + checks.computeDigests(runs.getLast().outputUri()));
     if (runs.size() > 1) {
       checks.checkIdentical(runs.getFirst().outputUri(), runs.getLast().outputUri());
       log.accept("Verified: the four tables have the same digests with and without faults.");

@@ -225,7 +225,10 @@ final class StageBuilder {
           ExchangeId.newBuilder().setStageId(stage.getStageId()).setNodeIndex(nodeIndex).build();
       int orderedCount = chooseOrderedCount(output, estimator, tasks.getTasks().size());
       if (orderedCount > 0) {
-        fragment.getNodesBuilder(nodeIndex).getExchangeWriteBuilder().setSubPartitionCount(orderedCount);
+        fragment
+            .getNodesBuilder(nodeIndex)
+            .getExchangeWriteBuilder()
+            .setSubPartitionCount(orderedCount);
       }
       ExchangeLayout layout =
           createLayout(output, tasks, nodeIndexes)
@@ -246,7 +249,8 @@ final class StageBuilder {
   private int chooseOrderedCount(Output output, RowEstimator estimator, int mapCount) {
     ExchangeWriteNode write = output.write().getOperator().getExchangeWrite();
     // The size of a partial aggregate is a guess, and its reader holds far fewer rows.
-    if (!plan.getOptions().getOrdersSubPartitions() || write.getHashColumnsCount() == 0
+    if (!plan.getOptions().getOrdersSubPartitions()
+        || write.getHashColumnsCount() == 0
         || AggregateSteps.isPartial(JoinInputs.skipColumnSelection(output.write().getInput(0)))) {
       return 0;
     }
@@ -259,7 +263,8 @@ final class StageBuilder {
             .flatMap(join -> join.getInputs().stream())
             .toList();
     double readerRowCount =
-        new LogicalPlan(joinInputs).listNodes().stream().mapToDouble(estimator::estimateRows).reduce(rowCount, Math::max);
+        new LogicalPlan(joinInputs)
+            .listNodes().stream().mapToDouble(estimator::estimateRows).reduce(rowCount, Math::max);
     double partitionRows = readerRowCount / write.getPartitionCount();
     double rowBytes = RowEstimator.estimateRowBytes(output.write());
     SubPartitionSizing.Partition partition =

@@ -100,7 +100,8 @@ final class SubPartitionLayout {
   private int chooseUnstoredCount(SubPartitionSizing.Partition partition, int minCount) {
     int count = Math.max(minCount, sizing.chooseCount(partition, countSources()));
     int orderedCount = plan.getLayout(largestLeaf).getOrderedSubPartitionCount();
-    return orderedCount >= Math.max(2, minCount) && sizing.isCountSufficient(partition, orderedCount)
+    return orderedCount >= Math.max(2, minCount)
+            && sizing.isCountSufficient(partition, orderedCount)
         ? Math.min(count, orderedCount)
         : count;
   }

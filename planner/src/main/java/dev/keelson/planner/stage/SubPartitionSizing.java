@@ -86,8 +86,8 @@ record SubPartitionSizing(ClusterShape cluster) {
   }
 
   /**
-   * Returns the sub-partitions that the maps of a shuffle keep apart, or 1 if its readers need none,
-   * or need more than the maps' rows can fill.
+   * Returns the sub-partitions that the maps of a shuffle keep apart, or 1 if its readers need
+   * none, or need more than the maps' rows can fill.
    *
    * @param partition the one that the readers will have to divide
    * @param rowBytes the size of a map's row in columns

@@ -172,7 +172,9 @@ public final class ExchangeWriter implements Operator {
     }
     maxSegmentBytes += scatterer.getRetainedBytes();
     segment.addRun(sortRows());
-    long targetBytes = Math.max(MIN_SEGMENT_BYTES, (long) partitionCount * subPartitionCount * TARGET_PARTITION_BYTES);
+    long targetBytes =
+        Math.max(
+            MIN_SEGMENT_BYTES, (long) partitionCount * subPartitionCount * TARGET_PARTITION_BYTES);
     if (segment.getEstimatedBytes() >= targetBytes
         || segment.getRetainedBytes() >= MAX_SEGMENT_BYTES
         || maxSegmentBytes > Integer.MAX_VALUE / 4) {
@@ -183,7 +185,9 @@ public final class ExchangeWriter implements Operator {
   private PartitionedRows sortRows() {
     PartitionedRows rows = scatterer.sortRows();
     for (int partition = 0; partition < partitionCount; partition++) {
-      partitionRowCounts[partition] += rows.getStartRow((partition + 1) * subPartitionCount) - rows.getStartRow(partition * subPartitionCount);
+      partitionRowCounts[partition] +=
+          rows.getStartRow((partition + 1) * subPartitionCount)
+              - rows.getStartRow(partition * subPartitionCount);
     }
     return rows;
   }

@@ -2,7 +2,6 @@ package dev.keelson.worker.shuffle;
 
 import dev.keelson.protocol.control.Assignment;
 import dev.keelson.protocol.control.AttemptResult;
-import dev.keelson.protocol.plan.SubPartitioning;
 import dev.keelson.protocol.shuffle.OutputFooter;
 import dev.keelson.protocol.shuffle.SliceRead;
 import java.io.IOException;

@@ -71,8 +71,8 @@ public final class OutputFileWriter implements AutoCloseable {
     appendBytes(pages, 0, pages.length);
     OutputFooter.Segment.Builder segment = index.describeSegment(nodeIndex);
     if (subPartitionCount > 1) {
- segment.setSubPartitionCount(subPartitionCount);
- }
+      segment.setSubPartitionCount(subPartitionCount);
+    }
     footer.addSegments(
         segment.setSubPartition(segment.getPartitionCount() == 1 ? subPartition : 0));
     cacheEntries.add(indexCache.addIndex(index));

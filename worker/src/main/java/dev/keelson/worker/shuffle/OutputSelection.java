@@ -1,10 +1,10 @@
 package dev.keelson.worker.shuffle;
 
-import dev.keelson.worker.shuffle.pull.FilePrefetcher;
-import java.util.IntSummaryStatistics;
 import dev.keelson.protocol.plan.SubPartitioning;
 import dev.keelson.protocol.shuffle.SliceRead;
+import dev.keelson.worker.shuffle.pull.FilePrefetcher;
 import java.util.ArrayList;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +28,9 @@ final class OutputSelection {
     this.outputs = outputs;
     this.nodeIndex = nodeIndex;
     this.subPartitionCounts =
-        outputs.stream().mapToInt(output -> output.getSubPartitionCount(nodeIndex)).summaryStatistics();
+        outputs.stream()
+            .mapToInt(output -> output.getSubPartitionCount(nodeIndex))
+            .summaryStatistics();
     List<Segment> segments = new ArrayList<>();
     List<MapOutput> groupedOutputs = new ArrayList<>();
     for (MapOutput output : outputs) {

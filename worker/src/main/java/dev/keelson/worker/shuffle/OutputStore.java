@@ -1,11 +1,11 @@
 package dev.keelson.worker.shuffle;
 
-import dev.keelson.worker.shuffle.pull.ReadWindows;
 import dev.keelson.columnar.MemoryBudget;
 import dev.keelson.protocol.control.AttemptId;
 import dev.keelson.protocol.control.AttemptResult;
 import dev.keelson.protocol.control.StageKey;
 import dev.keelson.protocol.shuffle.SliceRead;
+import dev.keelson.worker.shuffle.pull.ReadWindows;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -185,7 +185,8 @@ public final class PartitionSplitter implements AutoCloseable {
         : split.thenApplyAsync(data -> addOrderedOutputs(read, ordered, data), this::execute);
   }
 
-  private RetainedData addOrderedOutputs(SliceRead read, OutputSelection ordered, RetainedData split) {
+  private RetainedData addOrderedOutputs(
+      SliceRead read, OutputSelection ordered, RetainedData split) {
     // The answer for a failed split has the whole partition of all outputs.
     if (split.data().getMapCount() > 0 && !split.data().isDivided()) {
       return split;

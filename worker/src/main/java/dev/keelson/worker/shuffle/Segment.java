@@ -78,7 +78,8 @@ final class Segment {
 
   /** Returns whether {@link #appendPartitions} may have to read the file. */
   boolean needsDiskAccess(int start, int end) {
-    return !isWholeSegment(start, end) && findCachedIndex(toIndexPosition(start), toIndexPosition(end)) == null;
+    return !isWholeSegment(start, end)
+        && findCachedIndex(toIndexPosition(start), toIndexPosition(end)) == null;
   }
 
   void evictIndex() {
@@ -161,7 +162,8 @@ final class Segment {
 
   private int findPage(int partition) {
     if (!isGrouped()) {
-      return Math.min(partition, description.getPartitionCount() - 1) / SegmentIndex.PAGE_ENTRY_COUNT;
+      return Math.min(partition, description.getPartitionCount() - 1)
+          / SegmentIndex.PAGE_ENTRY_COUNT;
     }
     int index = Collections.binarySearch(description.getPagePartitionStartsList(), partition);
     return index >= 0 ? index : -index - 2;
@@ -174,7 +176,8 @@ final class Segment {
   private @Nullable SegmentIndex findCachedIndex(int start, int end) {
     IndexCache.Entry entry = cacheEntry;
     SegmentIndex index = entry == null ? null : entry.findIndex();
-    return index != null && index.coversPartitions(start, Math.min(end, description.getPartitionCount()))
+    return index != null
+            && index.coversPartitions(start, Math.min(end, description.getPartitionCount()))
         ? index
         : null;
   }

@@ -22,7 +22,7 @@ final class SegmentBuffer {
   private long writtenBytes;
 
   SegmentBuffer(int nodeIndex, int partitionCount, int subPartitionCount, OutputFileWriter file) {
- this.subPartitionCount = subPartitionCount;
+    this.subPartitionCount = subPartitionCount;
     this.nodeIndex = nodeIndex;
     this.partitionCount = partitionCount;
     this.file = file;
@@ -71,7 +71,8 @@ final class SegmentBuffer {
       }
       byteOffsets[partition + 1] = Math.toIntExact(endByte);
     }
-    file.finishSegment(nodeIndex, new SegmentIndex(null, byteOffsets, rowOffsets), subPartitionCount);
+    file.finishSegment(
+        nodeIndex, new SegmentIndex(null, byteOffsets, rowOffsets), subPartitionCount);
     writtenBytes += byteOffsets[entryCount];
     removeRuns();
   }

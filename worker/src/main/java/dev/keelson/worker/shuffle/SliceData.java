@@ -1,6 +1,5 @@
 package dev.keelson.worker.shuffle;
 
-import java.util.Collections;
 import com.google.protobuf.ByteString;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.ByteReader;
@@ -8,6 +7,7 @@ import dev.keelson.protocol.shuffle.FetchResponse;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;

@@ -1,25 +1,19 @@
 package dev.keelson.worker.shuffle;
 
-import dev.keelson.execution.ColumnIndexes;
-import dev.keelson.columnar.ByteReader;
-import dev.keelson.columnar.BlockScatterer;
 import com.google.protobuf.ByteString;
-import dev.keelson.columnar.ArrayArena;
-import dev.keelson.columnar.BatchConsumer;
+import dev.keelson.columnar.BlockScatterer;
+import dev.keelson.columnar.ByteReader;
 import dev.keelson.columnar.ByteWriter;
-import dev.keelson.columnar.Column;
 import dev.keelson.columnar.PackedBlockEncoder;
 import dev.keelson.columnar.PartitionedRows;
 import dev.keelson.columnar.RowBatch;
-import dev.keelson.columnar.RowPacker;
-import dev.keelson.columnar.RowScatterer;
+import dev.keelson.execution.ColumnIndexes;
 import dev.keelson.protocol.shuffle.SliceRead;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Merges one partition of several maps, and stores its rows by sub-partition. Within a
@@ -66,11 +60,14 @@ final class SplitWriter {
     this.destinations = new int[count];
     this.scatterer =
         new BlockScatterer(
-            ColumnIndexes.toArray(read.getSubPartitioning().getHashColumnsList()), count, this::computeDestinations);
+            ColumnIndexes.toArray(read.getSubPartitioning().getHashColumnsList()),
+            count,
+            this::computeDestinations);
     this.pieces = new SliceData[count];
     this.mapRowCounts = new ByteWriter[count];
     this.currentMapRowCounts = new long[count];
-    Arrays.setAll(destinations, index -> neededIndexes.get(index) ? index : BlockScatterer.NO_PARTITION);
+    Arrays.setAll(
+        destinations, index -> neededIndexes.get(index) ? index : BlockScatterer.NO_PARTITION);
     Arrays.setAll(pieces, _ -> new SliceData());
     Arrays.setAll(mapRowCounts, _ -> new ByteWriter(0));
   }
@@ -83,7 +80,7 @@ final class SplitWriter {
   SliceData splitGroups(List<SliceData> groups) {
     for (SliceData group : groups) {
       BlockReader.readBlocks(group, this::addBlock);
- scatterer.flushBlocks();
+      scatterer.flushBlocks();
       for (int index = 0; index < pieces.length; index++) {
         mapRowCounts[index].writeVarint(currentMapRowCounts[index]);
         currentMapRowCounts[index] = 0;

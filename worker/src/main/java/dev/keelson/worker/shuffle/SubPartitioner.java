@@ -1,6 +1,5 @@
 package dev.keelson.worker.shuffle;
 
-import java.util.stream.IntStream;
 import dev.keelson.columnar.ArrayArena;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.ErrorCode;
@@ -10,6 +9,7 @@ import dev.keelson.columnar.RowHasher;
 import dev.keelson.execution.ColumnIndexes;
 import dev.keelson.protocol.plan.SubPartitioning;
 import dev.keelson.protocol.shuffle.SliceRead;
+import java.util.stream.IntStream;
 
 /** Assigns the rows of the partition of one read to its sub-partitions. Not thread-safe. */
 final class SubPartitioner {

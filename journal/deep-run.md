@@ -1,0 +1,102 @@
+# The deep run: a night that is both wide and deep
+
+## Problem
+
+The widest earlier run had 600 workers with 10 million scans each, and the deepest had 12 workers with 300 million each. The real night has 600 workers with a billion each.
+Its documented 33 minutes were extrapolated from those two runs, and the engine had been tuned on the wide one. One machine cannot check that figure, because its disk holds a hundredth of such a shuffle.
+
+## Method
+
+The **deep run** gives each worker 250 million scans, which is about what the test machines' disks hold, in partitions of 56 million rows. No available store holds that input, so the job computes it
+in its scans (`night-run --computed-input`). The generator takes about 190 CPU-seconds per worker, in place of the store's read time. At 16 million scans, the later stages had the same rows as with stored input, and the same bytes within 2%.
+
+| | Deep run | Its base |
+|---|---|---|
+| One-core workers of 2 GB, on machines of 4 GiB | 450, in 15 racks | 32 |
+| Scans | 112.5 billion | 8 billion |
+| Partitions | 2,000 | 144 |
+| One-core MinIO nodes, for the output and checkpoints | 46 | 4 |
+| Core-hours per job | 130 to 170 | 10 |
+| Equal CPU probes on four fifths of the machines | 6 to 12 ms | 9 to 16 ms |
+
+The billing stream ran beside the job at 300,000 events/s, and a small job every 2 s. The machines' network is tunnelled, which costs CPU time at both ends. `sample-host.py` sampled each machine every 2 s, and `profile-job.py` combined the samples with the attempts' log.
+
+## Where the time went at f8fc715c
+
+These are **single runs**. The job took **928 s**, and **1,190 s** with the fault schedule, which ran first, on cold JVMs. The base took 713 s. The two jobs' tables had equal digests, their totals were consistent, and the stream and all 1,174 small jobs were exact. No other engine checked this size.
+
+Times are seconds from the submission. Shares are percent of the core time until 90% of the machines had finished the phase. "Send" is the kernel and the tunnel, and includes file I/O.
+
+| Phase | Base | Length | 50% | 90% | Last | Compute | Send | Disk wait | Stolen | Waits: store | Shuffle | No task | Why the last were last |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| Computed scan | 275 | 234 | 229 | 231 | 234 | **82** | 11 | 0 | 5 | 0 | 0 | 1 | A slower machine |
+| Deduplication | 123 | **221** | 451 | 453 | 455 | 25 | **35** | 1 | 11 | 0 | **26** | 2 | Twice the median's stolen time |
+| Window | 116 | **169** | 620 | 623 | 624 | 31 | **36** | 1 | 12 | 4 | 14 | 2 | Slower machines |
+| Lane days | 10 | 9 | 632 | 633 | 633 | 12 | **47** | 0 | 19 | 0 | 10 | 12 | A second, narrow stage |
+| Legs and shipment facts | 61 | 82 | 706 | 709 | 716 | **44** | 31 | 0 | 11 | 0 | 11 | 3 | A task of 0.9 s waited 10.9 s for input |
+| Prices and lane revenue | 24 | **74** | 778 | 782 | 789 | 31 | **32** | 1 | 11 | 0 | 9 | 17 | A task of 0.4 s waited 11.8 s for input |
+| Revenue and overhead | 11 | 17 | 799 | 802 | 806 | 11 | **38** | 1 | 13 | 0 | 22 | 16 | A chain that ends in one task |
+| Invoice window | 89, with the next | 31 | 822 | 825 | 837 | 32 | **37** | 0 | 14 | 0 | 7 | 11 | More work, and a wait of 23.7 s |
+| Files and statements | | 87 | 922 | 923 | 924 | 9 | 20 | 0 | 6 | **49** | 6 | 11 | A chain that ends in one task |
+| The job, with its commit | 713 | 928 | | | | 40 | 27 | 1 | 9 | 5 | 11 | 8 | The tails add 38 s |
+
+| Single requests | Typical | Slowest 1% |
+|---|---|---|
+| Stream event until it is visible; the maximum was 4.7 s, at the leader's isolation | 0.64 s | 1.49 s |
+| Small job, without faults | 0.07 s | 0.58 s |
+| Small job, with faults | 0.12 s | 0.73 s |
+
+The leader used a third of a core.
+
+### The limit
+
+After the scan, the job needs three times the hardware's limit. With the scan, it needs twice the limit. The limit is an estimate.
+
+| After the scan, per worker | Measured, s | Limit, s | How the limit is counted |
+|---|---|---|---|
+| Computing | 177 | 85 | A hand-fused program of the large stages needs 48% of their CPU time. |
+| Kernel and tunnel | 220 | 87 | 7.9 of the 10.2 GB that arrived are necessary, at the 11 core-seconds per GB of [time-profile.md](time-profile.md). |
+| Stolen | 72 | 19 | A tenth of the busy time |
+| Idle | 219 | 30 | The store needs about 70 s for the invoice lines, and other stages could fill 40 s of that. |
+| In all | **694** | **220** | |
+
+The real 40 TB on 600 such workers would take **55 to 59 minutes**: four times the 694 s, and 13 minutes for the store. The lower figure allows for the [prefetch](range-prefetch.md), which a computed scan does not trigger.
+
+### Findings
+
+The gains are estimates, in seconds of the 928, and they overlap.
+
+| | Finding | Evidence | Gain |
+|---|---|---|---|
+| 1 | Every reader waits for the slowest of 446 sources. | A deduplication task runs for 5.5 s after its slot has stalled for 6.4 s. In the window, the first range of a partition stalls for 5.6 s, and the later ones for 0.01 s. The sources are also uneven: fast machines hold up to 108 maps, and the median holds 65. | At most 100 |
+| 2 | The shuffle passes through the disk too often. | For 3.7 GiB of input and 2.8 GiB of output, a worker of the deduplication read 12.4 GiB and wrote 7.3 GiB. The peak disk use is 57 bytes per scan. | About 30 |
+| 3 | Requests grow with tasks times sources. | Two stages have 16,000 tasks that each ask 446 sources for about 25 KB. | At most 25 |
+| 4 | Rows cross the network needlessly. | All 14 bytes of each scan are shuffled to find 1% of duplicates. Two partial aggregates send 17 billion rows each for 24 million groups. | 40 to 100 |
+| 5 | The plan has a cliff. | The discounts of 281 million customers are no longer broadcast, and three stages only partition 266 GiB of stored rows again. | About 45 |
+| 6 | The upload starts last. | The invoice lines are stored, and a later stage writes their files while half of the cores idle. | About 30 |
+| 7 | Workers are excluded that are probably healthy. | There were 16 exclusions without faults. On the one worker that was examined, the slow probes ran beside its own threads. | About 10 |
+
+Bytes are the most expensive resource on these machines. CPU time outside the worker process is 15 to 16 s per GB on 450 machines, and 8 s on 32.
+
+| Fault | Effect |
+|---|---|
+| 30 workers pause for 20 s | About 1,400 tasks are recomputed, and the stage runs at a quarter of its rate. |
+| The leader is cut off | The batch job hardly slows down. The stream has a gap of 4.3 s. |
+| 45 workers die after 902 s | No new stage starts for 138 s. About 9,500 tasks run again, level after level back to the scan, because no large stage had a lineage checkpoint. They need about 80 s per survivor. |
+
+## A stand-in on one machine
+
+`night-run --separate-hosts` ran 112 million computed scans in two partitions on four workers of one core, on a machine whose other cores were busy. This is one cold job of e4da666c, which has the shuffle of f8fc715c.
+
+| Finding | Measured in the stand-in | Reproduced |
+|---|---|---|
+| 1 | 72 splits took 26 of the workers' 417 CPU-seconds, which is about 110 ns per row. From its first request, a split took 2.8 times its CPU time, because it shares a core with a task. | The cause is. The size of the wait is not, since a reader has 4 sources instead of 446. |
+| 2 | The workers wrote 83 bytes per scan, of which 43 are outputs. They read nothing from the disk. | Only the writes are. The workers share a page cache that holds everything, because the benchmark does not bound it. |
+| 3 | 703 requests for 439 tasks | No. The count is tasks times sources at most, and four sources make it harmless. |
+
+So the stand-in shows what a design costs in CPU time and written bytes. Waits and disk reads need separate machines.
+
+## The three designs on 32 workers
+
+**Question.** On the base, how do splitting on demand, push and [ordered pull](merged-pull.md) compare, and where does their time go? Does the loading of exact ranges end the repeated disk reads?
+One machine cannot answer this, as the stand-in shows.
