@@ -77,6 +77,17 @@ class ModuleOrderTest {
   }
 
   @Test
+  void tableAlgorithmsDoNotDependOnAFormat() {
+    noClasses()
+        .that()
+        .resideInAPackage("dev.keelson.connectors.table..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage("dev.keelson.connectors.delta..")
+        .check(CLASSES);
+  }
+
+  @Test
   void apiDoesNotDependOnNettyProtobufOrAws() {
     noClasses()
         .that()

@@ -1,8 +1,5 @@
 package dev.keelson.connectors.delta;
 
-import com.google.common.collect.Maps;
-import com.google.common.collect.Sets;
-import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.delta.metadata.DeltaLog;
 import dev.keelson.connectors.delta.metadata.DeltaMetadata;
 import dev.keelson.connectors.delta.metadata.DeltaRetention;
@@ -11,6 +8,9 @@ import dev.keelson.connectors.delta.schema.ColumnProperties;
 import dev.keelson.connectors.delta.schema.MetadataEditor;
 import dev.keelson.connectors.delta.schema.StoredPrimaryKey;
 import dev.keelson.connectors.delta.schema.TablePropertyCheck;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
+import dev.keelson.columnar.KeelsonException;
 import dev.keelson.protocol.plan.TableCommand;
 import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.spi.StoredTable;
@@ -68,7 +68,7 @@ record StoredDeltaTable(
         .filter(DeltaSnapshot::exists)
         .map(
             snapshot ->
-                ColumnProperties.describeColumns(snapshot.getSchema())
+                ColumnProperties.describeColumns(snapshot.getTableMetadata())
                     .addAllPartitionColumns(snapshot.getPartitionColumnNames())
                     .addAllPrimaryKey(StoredPrimaryKey.getStoredKey(snapshot))
                     .setComment(snapshot.getMetadata().path("description").asText(""))

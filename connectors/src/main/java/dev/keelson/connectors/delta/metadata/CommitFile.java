@@ -1,7 +1,7 @@
 package dev.keelson.connectors.delta.metadata;
 
+import dev.keelson.connectors.table.format.CommitSummary;
 import static java.util.Objects.requireNonNull;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Iterators;
 import com.google.common.hash.Hashing;
@@ -32,8 +32,6 @@ import org.jspecify.annotations.Nullable;
 public final class CommitFile implements LogEntries {
   /** A commit of up to this size is read with one request. */
   public static final int MAX_HEAD_BYTES = 256 << 10;
-
-  public static final String ENGINE_NAME = "Keelson";
 
   private static final int READ_BYTES = 2 << 20;
 
@@ -104,7 +102,8 @@ public final class CommitFile implements LogEntries {
   }
 
   public boolean isWrittenByKeelson() {
-    return hasEntry(entry -> entry.at("/commitInfo/engineInfo").asText().equals(ENGINE_NAME));
+    return hasEntry(
+        entry -> entry.at("/commitInfo/engineInfo").asText().equals(CommitSummary.ENGINE_NAME));
   }
 
   /** Returns the {@code commitInfo} action, which is empty if the commit has none. */

@@ -1,5 +1,6 @@
 package dev.keelson.connectors.delta.metadata;
 
+import dev.keelson.connectors.table.metadata.FingerprintMap;
 import dev.keelson.columnar.MemoryReservation;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -77,17 +78,17 @@ public final class DeltaFileIndex implements AutoCloseable {
   }
 
   /** Emits the live files and the tombstones, oldest first. */
-  public void forEachAction(Consumer<FileAction> output) {
+  public void forEachAction(Consumer<? super FileAction> output) {
     replayActions(storedFiles, output);
   }
 
   /** Emits the live files, oldest first. */
-  public void forEachFile(Consumer<FileAction> output) {
+  public void forEachFile(Consumer<? super FileAction> output) {
     replayActions(storedFiles, selectAdds(output));
   }
 
   /** Emits the live files that are known without a storage request, which are the latest ones. */
-  public void forEachCachedFile(Consumer<FileAction> output) {
+  public void forEachCachedFile(Consumer<? super FileAction> output) {
     replayActions(List.of(), selectAdds(output));
   }
 
@@ -96,7 +97,7 @@ public final class DeltaFileIndex implements AutoCloseable {
     cacheMemory.close();
   }
 
-  private void replayActions(List<LogFile> earlierFiles, Consumer<FileAction> output) {
+  private void replayActions(List<LogFile> earlierFiles, Consumer<? super FileAction> output) {
     try (FingerprintMap lastOrdinals = new FingerprintMap(reservations.get(), commitActionCount)) {
       AtomicInteger ordinal = new AtomicInteger();
       visitActions(
@@ -125,7 +126,7 @@ public final class DeltaFileIndex implements AutoCloseable {
 
   /** Emits every action of the checkpoint, or of the commits. */
   private void visitActions(
-      List<LogFile> earlierFiles, boolean isCheckpoint, Consumer<FileAction> output) {
+      List<LogFile> earlierFiles, boolean isCheckpoint, Consumer<? super FileAction> output) {
     for (LogFile file : earlierFiles) {
       if (file.isCheckpoint == isCheckpoint) {
         file.entries.forEachEntry(
@@ -139,7 +140,7 @@ public final class DeltaFileIndex implements AutoCloseable {
     }
   }
 
-  private static Consumer<FileAction> selectAdds(Consumer<FileAction> output) {
+  private static Consumer<FileAction> selectAdds(Consumer<? super FileAction> output) {
     return action -> {
       if (action.isAdd()) {
         output.accept(action);

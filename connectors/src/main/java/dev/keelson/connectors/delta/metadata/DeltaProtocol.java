@@ -166,7 +166,7 @@ delta\\.(universalFormat\\.enabledFormats=.+
       features.add("timestampNtz");
     }
     // Spark counts NOT NULL as an invariant.
-    if (!DeltaCompatibility.listNotNullColumns(metadata.schema()).isEmpty()) {
+    if (!DeltaSchema.listNotNullColumns(metadata.schema()).isEmpty()) {
       features.add("invariants");
     }
     if (metadata.mapsColumns()) {

@@ -1,5 +1,6 @@
 package dev.keelson.connectors.delta.metadata;
 
+import dev.keelson.connectors.table.format.RetentionPolicy;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.keelson.spi.TableOptions;
 import java.time.Duration;
@@ -116,7 +117,7 @@ public record DeltaRetention(Optional<Duration> vacuumOption, Optional<Duration>
   }
 
   /** Returns whether Keelson created the table with less than Delta's default log retention. */
-  public static boolean hasShortHistory(DeltaSnapshot snapshot) {
+  private static boolean hasShortHistory(DeltaSnapshot snapshot) {
     return snapshot.getProperty(LOG.getKeelsonKey()).isPresent();
   }
 
@@ -130,6 +131,16 @@ public record DeltaRetention(Optional<Duration> vacuumOption, Optional<Duration>
         () ->
             findSetting(
                 metadata, VACUUM, isStreamRewrite ? STREAM_RETENTION : VACUUM.defaultValue));
+  }
+
+  public RetentionPolicy resolvePolicy(DeltaSnapshot snapshot) {
+    return new RetentionPolicy(
+        findVacuumRetention(snapshot.getTableMetadata(), false),
+        findVacuumRetention(snapshot.getTableMetadata(), true),
+        findLogRetention(snapshot),
+        getTombstoneRetention(snapshot),
+        vacuumOption.isPresent(),
+        hasShortHistory(snapshot));
   }
 
   /** Returns nothing if log files are kept forever. */
@@ -158,7 +169,7 @@ public record DeltaRetention(Optional<Duration> vacuumOption, Optional<Duration>
   }
 
   /** Returns the age from which another engine's checkpoint may drop a tombstone. */
-  public static Duration getTombstoneRetention(DeltaSnapshot snapshot) {
+  private static Duration getTombstoneRetention(DeltaSnapshot snapshot) {
     return snapshot
         .getProperty(VACUUM.getDeltaKey())
         .map(text -> parseInterval(text).orElse(Duration.ZERO))

@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Converts between columns and the {@code schemaString} of a Delta table. */
 public final class DeltaSchema {
@@ -67,13 +68,33 @@ public final class DeltaSchema {
         field -> field.path("metadata").path(PHYSICAL_NAME).asText(field.path("name").asText()));
   }
 
-  private static List<Field> decodeFields(JsonNode struct, Function<JsonNode, String> getName) {
+  /** Spark stores no values for a column of only NULL literals, and omits it from reads. */
+  public static List<JsonNode> listColumnFields(JsonNode struct) {
     return struct
         .path("fields")
         .valueStream()
-        // Spark stores no values for a column of only NULL literals, and omits it from reads.
         .filter(field -> !field.path("type").asText().equals("void"))
+        .toList();
+  }
+
+  private static List<Field> decodeFields(JsonNode struct, Function<JsonNode, String> getName) {
+    return listColumnFields(struct).stream()
         .map(field -> new Field(getName.apply(field), decodeType(field.path("type"), getName)))
+        .toList();
+  }
+
+  public static boolean hasNestedNotNull(JsonNode field) {
+    return Stream.of("nullable", "containsNull", "valueContainsNull")
+        .flatMap(key -> field.path("type").findValues(key).stream())
+        .anyMatch(flag -> !flag.asBoolean(true));
+  }
+
+  public static List<String> listNotNullColumns(JsonNode schema) {
+    return schema
+        .path("fields")
+        .valueStream()
+        .filter(field -> !field.path("nullable").asBoolean(true))
+        .map(field -> field.path("name").asText())
         .toList();
   }
 

@@ -1,5 +1,6 @@
 package dev.keelson.connectors.delta.metadata;
 
+import dev.keelson.connectors.table.metadata.FingerprintMap;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.keelson.columnar.MemoryReservation;
 import dev.keelson.connectors.file.metadata.PartitionPaths;

@@ -1,14 +1,18 @@
 package dev.keelson.connectors.delta.metadata;
 
+import dev.keelson.connectors.delta.statistics.FileStatistics;
+import dev.keelson.connectors.delta.statistics.StatisticsEncoder;
+import dev.keelson.connectors.table.format.FileEntry;
+import dev.keelson.connectors.table.format.TableFile;
+import dev.keelson.connectors.table.metadata.FingerprintMap;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.BooleanNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Splitter;
 import com.google.common.base.Strings;
 import com.google.common.hash.HashCode;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
-import dev.keelson.connectors.delta.statistics.FileStatistics;
-import dev.keelson.connectors.delta.statistics.StatisticsEncoder;
 import dev.keelson.connectors.file.metadata.PartitionPaths;
 import dev.keelson.protocol.connector.DeletionVector;
 import dev.keelson.protocol.connector.PartitionValue;
@@ -17,10 +21,12 @@ import dev.keelson.storage.ObjectUris;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.stream.Collectors;
 
 /** An {@code add} action, or a {@code remove} action, which is also called a tombstone. */
-public record FileAction(String uri, JsonNode action, boolean isAdd) {
+public record FileAction(String tableUri, String uri, JsonNode action, boolean isAdd)
+    implements FileEntry {
   /** Marks a file that a stream job has replaced by its own upsert or compaction. */
   private static final String SUPERSEDED_TAG = "keelson.superseded";
 
@@ -31,7 +37,10 @@ public record FileAction(String uri, JsonNode action, boolean isAdd) {
     return action.isObject()
         ? Optional.of(
             new FileAction(
-                DeltaSnapshot.resolvePath(tableUri, action.path("path").asText()), action, isAdd))
+                tableUri,
+                DeltaSnapshot.resolvePath(tableUri, action.path("path").asText()),
+                action,
+                isAdd))
         : Optional.empty();
   }
 
@@ -73,47 +82,72 @@ public record FileAction(String uri, JsonNode action, boolean isAdd) {
         .put("modificationTime", System.currentTimeMillis())
         .put("dataChange", isDataChange)
         .put("stats", DeltaJson.createObject().put("numRecords", file.getRowCount()).toString());
-    return new FileAction(tableUri + "/" + relativePath, action, true);
+    return new FileAction(tableUri, tableUri + "/" + relativePath, action, true);
   }
 
   /**
-   * Identifies the file's rows. Of the actions with one key, the last one counts. As in other
-   * engines, a file's absolute and relative paths are different keys.
+   * Of the actions with one key, the last one counts. As in other engines, a file's absolute and
+   * relative paths are different keys.
    */
+  @Override
   public HashCode getKey() {
     return FingerprintMap.hashText(
-        DeltaSnapshot.isAbsolutePath(action.path("path").asText())
+        DeltaSnapshot.isAbsolutePath(getRecordedPath())
             + uri
             + DeltaDeletionVectors.getUniqueId(action));
   }
 
-  /**
-   * Returns whether the path is relative and normalized, so that the file has no other such path.
-   */
+  @Override
   public boolean hasCanonicalPath() {
-    String path = action.path("path").asText();
-    return !DeltaSnapshot.isAbsolutePath(path) && isNormalized(PartitionPaths.decodePath(path));
+    String path = getRecordedPath();
+    return !DeltaSnapshot.isAbsolutePath(path)
+        && TableFile.isNormalized(PartitionPaths.decodePath(path));
   }
 
-  public static boolean isNormalized(String relativePath) {
-    String segments = "/" + relativePath + "/";
-    return !segments.contains("//") && !segments.contains("/./") && !segments.contains("/../");
+  @Override
+  public String getUri() {
+    return uri;
   }
 
-  /** Returns the URIs of the data file and, if it has one, of its deletion vector's file. */
-  public List<String> listUris(String tableUri) {
-    return DeltaDeletionVectors.findVector(tableUri, action)
+  @Override
+  public String getRecordedPath() {
+    return action.path("path").asText();
+  }
+
+  @Override
+  public long getCreationMillis() {
+    return action.path("modificationTime").asLong();
+  }
+
+  @Override
+  public boolean changesData() {
+    return action.path("dataChange").asBoolean(true);
+  }
+
+  @Override
+  public OptionalLong findRowCount() {
+    return parseStatistics().findRowCount();
+  }
+
+  @Override
+  public Optional<DeletionVector> findDeletionVector() {
+    return DeltaDeletionVectors.findVector(tableUri, action);
+  }
+
+  @Override
+  public List<String> listUris() {
+    return findDeletionVector()
         .filter(vector -> !vector.getUri().isEmpty())
         .map(vector -> List.of(uri, vector.getUri()))
         .orElse(List.of(uri));
   }
 
-  /** Returns the number of rows in the file's deletion vector. */
+  @Override
   public long getDeletedRowCount() {
     return action.path("deletionVector").path("cardinality").asLong();
   }
 
-  /** A tombstone without a time never expires. */
+  @Override
   public long getDeletionMillis() {
     return action.path("deletionTimestamp").asLong(Long.MAX_VALUE);
   }
@@ -127,28 +161,48 @@ public record FileAction(String uri, JsonNode action, boolean isAdd) {
    * values.
    */
   public FileAction createAddAction(boolean isDataChange) {
+    if (isAdd && action.path("dataChange").equals(BooleanNode.valueOf(isDataChange))) {
+      return this;
+    }
     ObjectNode addition = action.<ObjectNode>deepCopy().put("dataChange", isDataChange);
     if (!isAdd) {
       addition
           .retain("path", "partitionValues", "size", "dataChange", "deletionVector")
           .put("modificationTime", System.currentTimeMillis());
     }
-    return new FileAction(uri, addition, true);
+    return new FileAction(tableUri, uri, addition, true);
   }
 
-  /**
-   * Returns this {@code add} action with a staged {@code vector}. The file stores {@code rowCount}
-   * rows.
-   */
-  public FileAction withDeletionVector(String tableUri, DeletionVector vector, long rowCount) {
-    ObjectNode addition = action.deepCopy();
+  @Override
+  public FileAction withDeletionVector(DeletionVector vector, long rowCount) {
+    ObjectNode addition = createAddAction(changesData()).action.deepCopy();
     addition
-        .put("stats", StatisticsEncoder.markWideBounds(action.path("stats").asText(), rowCount))
+        .put("stats", StatisticsEncoder.markWideBounds(addition.path("stats").asText(), rowCount))
         .set(
             "deletionVector",
             DeltaDeletionVectors.createDescriptor(
                 relativizeStagedUri(tableUri, vector.getUri()), vector));
-    return new FileAction(uri, addition, true);
+    return new FileAction(tableUri, uri, addition, true);
+  }
+
+  @Override
+  public FileAction withRowCount(long rowCount) {
+    ObjectNode addition = createAddAction(changesData()).action.deepCopy();
+    addition.put(
+        "stats",
+        getDeletedRowCount() > 0
+            ? StatisticsEncoder.markWideBounds("", rowCount)
+            : new StatisticsEncoder(rowCount, 0).formatJson());
+    return new FileAction(tableUri, uri, addition, true);
+  }
+
+  @Override
+  public FileAction withoutStatistics() {
+    return new FileAction(
+        tableUri,
+        uri,
+        action.<ObjectNode>deepCopy().retain("path", "size", "partitionValues", "deletionVector"),
+        isAdd);
   }
 
   /** A {@code remove} action may omit them. */
@@ -156,10 +210,12 @@ public record FileAction(String uri, JsonNode action, boolean isAdd) {
     return action.path("partitionValues").isObject();
   }
 
+  @Override
   public boolean isSuperseded() {
     return action.path("tags").has(SUPERSEDED_TAG);
   }
 
+  @Override
   public long getSize() {
     return action.path("size").asLong();
   }
@@ -168,6 +224,7 @@ public record FileAction(String uri, JsonNode action, boolean isAdd) {
    * Returns the partition values, ordered by their stored names. In a Delta log, an empty string is
    * NULL.
    */
+  @Override
   public List<PartitionValue> getPartitionValues() {
     return action
         .path("partitionValues")
@@ -187,7 +244,7 @@ public record FileAction(String uri, JsonNode action, boolean isAdd) {
   public ObjectNode createRemoveEntry(boolean isDataChange, boolean isSuperseded) {
     ObjectNode removal =
         DeltaJson.createObject()
-            .put("path", action.path("path").asText())
+            .put("path", getRecordedPath())
             .put("deletionTimestamp", System.currentTimeMillis())
             .put("dataChange", isDataChange)
             .put("extendedFileMetadata", true)
@@ -203,6 +260,16 @@ public record FileAction(String uri, JsonNode action, boolean isAdd) {
       removal.putObject("tags").put(SUPERSEDED_TAG, "true");
     }
     return DeltaJson.createEntry("remove", removal);
+  }
+
+  /** Returns the {@code cdc} entry of a file of the change data feed. */
+  public ObjectNode createChangeEntry() {
+    return DeltaJson.createEntry(
+        "cdc",
+        action
+            .<ObjectNode>deepCopy()
+            .retain("path", "partitionValues", "size")
+            .put("dataChange", false));
   }
 
   /** Returns the file of a {@code cdc} entry as a removed one. */

@@ -1,12 +1,14 @@
 package dev.keelson.connectors.delta.metadata;
 
+import dev.keelson.connectors.delta.statistics.FileStatistics;
+import dev.keelson.connectors.delta.statistics.StatisticsEncoder;
+import dev.keelson.connectors.table.format.FileCodec;
+import dev.keelson.connectors.table.format.TableFile;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Suppliers;
 import com.google.common.primitives.Ints;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.Field;
-import dev.keelson.connectors.delta.statistics.FileStatistics;
-import dev.keelson.connectors.delta.statistics.StatisticsEncoder;
 import dev.keelson.connectors.file.metadata.ColumnMapping;
 import dev.keelson.connectors.file.metadata.PartitionPaths;
 import dev.keelson.formats.IntegerTypes;
@@ -28,7 +30,7 @@ import java.util.function.UnaryOperator;
  * Converts between file actions, which use the stored names of columns, and the splits and staged
  * files of jobs, which use the table's names. Thread-safe.
  */
-public final class FileActionCodec {
+public final class FileActionCodec implements FileCodec {
   private static final int DEFAULT_STRING_PREFIX_LENGTH = 32;
 
   private final String tableUri;
@@ -61,6 +63,7 @@ public final class FileActionCodec {
             .orElse(DEFAULT_STRING_PREFIX_LENGTH);
   }
 
+  @Override
   public ColumnMapping getColumnMapping() {
     return mapping;
   }
@@ -70,17 +73,19 @@ public final class FileActionCodec {
     return namesByStoredName.getOrDefault(storedName, storedName);
   }
 
-  public List<PartitionValue> getPartitionValues(FileAction file) {
+  @Override
+  public List<PartitionValue> getPartitionValues(TableFile file) {
     return renameColumns(file.getPartitionValues(), this::getColumnName);
   }
 
-  /** Returns all that a reader of the whole file needs, except for its object version. */
-  public FileSplit describeFile(FileAction file) {
-    FileSplit.Builder split = describeFile(file.uri(), file.getSize(), getPartitionValues(file));
-    DeltaDeletionVectors.findVector(tableUri, file.action()).ifPresent(split::setDeletionVector);
+  @Override
+  public FileSplit describeFile(TableFile file) {
+    FileSplit.Builder split = describeFile(file.getUri(), file.getSize(), getPartitionValues(file));
+    file.findDeletionVector().ifPresent(split::setDeletionVector);
     return split.build();
   }
 
+  @Override
   public FileSplit describeFile(StagedFile file) {
     return describeFile(file.getUri(), file.getLength(), file.getPartitionValuesList()).build();
   }
@@ -94,7 +99,8 @@ public final class FileActionCodec {
         .putAllStoredNames(mapping.storedNamesByPath());
   }
 
-  public FileAction createAddAction(StagedFile file, boolean isDataChange) {
+  @Override
+  public FileAction convertStagedFile(StagedFile file) {
     StatisticsEncoder statistics = new StatisticsEncoder(file.getRowCount(), stringPrefixLength);
     for (ColumnStatistics values : file.getColumnStatisticsList()) {
       findStoredColumn(values.getColumn())
@@ -108,24 +114,20 @@ public final class FileActionCodec {
         FileAction.ofStagedFile(
             tableUri,
             file.toBuilder().clearPartitionValues().addAllPartitionValues(storedValues).build(),
-            isDataChange);
+            true);
     ((ObjectNode) action.action()).put("stats", statistics.formatJson());
     return action;
   }
 
-  /** Returns the {@code cdc} entry of a file of the change data feed. */
-  public ObjectNode createChangeEntry(StagedFile file) {
-    ObjectNode action = (ObjectNode) createAddAction(file, false).action();
-    return DeltaJson.createEntry(
-        "cdc", action.retain("path", "partitionValues", "size", "dataChange"));
+  @Override
+  public boolean canMatchPartition(TableFile file, RangeFilter filter) {
+    return PartitionPaths.canMatch(getPartitionValues(file), filter);
   }
 
-  /**
-   * Returns false only if the statistics and the partition of {@code file} rule out a matching row.
-   */
-  public boolean canMatch(FileAction file, RangeFilter filter) {
+  @Override
+  public boolean canMatch(TableFile file, RangeFilter filter) {
     List<PartitionValue> partitionValues = getPartitionValues(file);
-    Supplier<FileStatistics> statistics = Suppliers.memoize(file::parseStatistics);
+    Supplier<FileStatistics> statistics = Suppliers.memoize(((FileAction) file)::parseStatistics);
     return PartitionPaths.canMatch(partitionValues, filter)
         && filter.canMatch(
             column ->

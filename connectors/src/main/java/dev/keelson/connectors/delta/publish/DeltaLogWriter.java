@@ -1,16 +1,5 @@
 package dev.keelson.connectors.delta.publish;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
-
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.keelson.columnar.ColumnValues;
-import dev.keelson.columnar.DataType;
-import dev.keelson.columnar.ErrorCode;
-import dev.keelson.columnar.Field;
-import dev.keelson.columnar.KeelsonException;
-import dev.keelson.columnar.RowBatch;
 import dev.keelson.connectors.delta.metadata.CommitFile;
 import dev.keelson.connectors.delta.metadata.DeltaCheckpoint;
 import dev.keelson.connectors.delta.metadata.DeltaJson;
@@ -20,6 +9,17 @@ import dev.keelson.connectors.delta.metadata.DeltaMetadata;
 import dev.keelson.connectors.delta.metadata.DeltaSnapshot;
 import dev.keelson.connectors.delta.metadata.FileAction;
 import dev.keelson.connectors.delta.metadata.LogEntries;
+import dev.keelson.connectors.table.format.CommitSummary;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.keelson.columnar.ColumnValues;
+import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.Field;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.columnar.RowBatch;
 import dev.keelson.connectors.file.write.DataFileWriter;
 import dev.keelson.formats.parquet.ParquetFormat;
 import dev.keelson.storage.ChunkBuffer;
@@ -39,13 +39,13 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Writes commits and checkpoints of any size in bounded memory. */
-final class DeltaLogWriter {
+public final class DeltaLogWriter {
 
   private final DeltaLog log;
   private final ParquetFormat format;
   private final ObjectStore store;
 
-  DeltaLogWriter(DeltaLog log, ParquetFormat format) {
+  public DeltaLogWriter(DeltaLog log, ParquetFormat format) {
     this.log = log;
     this.format = format;
     store = log.getFiles().store();
@@ -55,7 +55,7 @@ final class DeltaLogWriter {
    * Tries to create the version after the snapshot's. After false, only a refreshed snapshot tells
    * whether the table has {@code entries}.
    */
-  boolean tryCommit(
+  public boolean tryCommit(
       String operation, Map<String, String> parameters, boolean isBlindAppend, LogEntries entries) {
     long timeMillis = System.currentTimeMillis();
     ObjectNode information =
@@ -63,7 +63,7 @@ final class DeltaLogWriter {
             .put("timestamp", timeMillis)
             .put("operation", operation)
             .put("isBlindAppend", isBlindAppend)
-            .put("engineInfo", CommitFile.ENGINE_NAME)
+            .put("engineInfo", CommitSummary.ENGINE_NAME)
             .put("txnId", UUID.randomUUID().toString());
     new TreeMap<>(parameters).forEach(information.putObject("operationParameters")::put);
     if (log.getSnapshot().getTableMetadata().isEnabled(DeltaMetadata.IN_COMMIT_TIMESTAMPS)) {
@@ -110,7 +110,7 @@ final class DeltaLogWriter {
   }
 
   /** Writes a checkpoint of the snapshot without the tombstones that match {@code isExpired}. */
-  void writeCheckpoint(Predicate<FileAction> isExpired) {
+  public void writeCheckpoint(Predicate<? super FileAction> isExpired) {
     DeltaSnapshot snapshot = log.getSnapshot();
     String uri = log.getFiles().getCheckpointUri(snapshot.getVersion());
     List<Field> columns = DeltaCheckpoint.ENTRY_TYPE.fields();

@@ -1,16 +1,15 @@
 package dev.keelson.connectors.delta.publish;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.keelson.columnar.ErrorCode;
-import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.delta.metadata.DeltaJson;
 import dev.keelson.connectors.delta.metadata.DeltaMetadata;
 import dev.keelson.connectors.delta.metadata.DeltaRetention;
 import dev.keelson.connectors.delta.metadata.DeltaSnapshot;
-import dev.keelson.connectors.delta.metadata.ReferencedFiles;
+import dev.keelson.connectors.table.format.TableMarkers;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.publish.CommitMarker;
-import dev.keelson.connectors.publish.FencingChecks;
 import dev.keelson.spi.publish.FencingToken;
 import dev.keelson.spi.publish.SinkCommit;
 import java.time.Duration;
@@ -18,13 +17,12 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /**
  * Keeps fencing tokens and commit markers in {@code txn} actions, which every Delta writer carries
  * through checkpoints and overwrites.
  */
-final class DeltaTransactions {
+public record DeltaTransactions(DeltaSnapshot snapshot) implements TableMarkers {
   private static final String EPOCH_PREFIX = "keelson/v1/epoch/";
   private static final String ATTEMPT_PREFIX = "keelson/v1/attempt/";
   private static final String STREAM_PREFIX = "keelson/v1/stream/";
@@ -46,22 +44,23 @@ final class DeltaTransactions {
   private static final Duration MIN_RETENTION = Duration.ofDays(7);
   private static final Duration RENEWAL_INTERVAL = Duration.ofDays(1);
 
-  private DeltaTransactions() {}
-
-  /** Throws {@code STALE_EPOCH} if the table has seen a higher token than {@code token}. */
-  static void checkToken(DeltaSnapshot snapshot, FencingToken token, String tableName) {
-    FencingChecks.checkToken(
-        token, getEpoch(snapshot, token), getAttempt(snapshot, token), tableName);
+  @Override
+  public FencingToken getToken(String clusterId) {
+    return new FencingToken(
+        clusterId,
+        snapshot.getTransactionVersion(EPOCH_PREFIX + clusterId),
+        snapshot.getTransactionVersion(ATTEMPT_PREFIX + clusterId));
   }
 
-  static boolean hasSeenToken(DeltaSnapshot snapshot, FencingToken token) {
-    return !token.isAfter(getEpoch(snapshot, token), getAttempt(snapshot, token));
+  @Override
+  public void checkRetention() {
+    checkRetention(snapshot.getTableUri(), snapshot.getTableMetadata());
   }
 
   /**
    * Refuses a table that could forget a token or a marker while a commit is still being retried.
    */
-  static void checkRetention(String tableUri, DeltaMetadata metadata) {
+  public static void checkRetention(String tableUri, DeltaMetadata metadata) {
     Optional<String> text = metadata.getProperty(RETENTION_PROPERTY);
     if (text.isPresent()
         && text.flatMap(DeltaRetention::parseInterval)
@@ -75,94 +74,86 @@ final class DeltaTransactions {
     }
   }
 
-  /** Returns fresh copies of the marker of {@code lastCommit}, if it is old and can expire. */
-  static List<ObjectNode> createRenewalEntries(DeltaSnapshot snapshot, SinkCommit lastCommit) {
-    JsonNode marker = snapshot.getTransactions().get(getSequenceId(lastCommit));
-    if (marker == null
-        || snapshot.getProperty(RETENTION_PROPERTY).isEmpty()
-        || System.currentTimeMillis() - marker.path("lastUpdated").asLong()
-            < RENEWAL_INTERVAL.toMillis()) {
-      return List.of();
-    }
-    return Stream.of(getSequenceId(lastCommit), DIGEST_PREFIX + lastCommit.ownerId())
-        .map(id -> createEntry(id, snapshot.getTransactionVersion(id)))
-        .toList();
+  @Override
+  public boolean needsRenewal(SinkCommit commit) {
+    JsonNode marker = snapshot.getTransactions().get(getSequenceId(commit));
+    return marker != null
+        && snapshot.getProperty(RETENTION_PROPERTY).isPresent()
+        && System.currentTimeMillis() - marker.path("lastUpdated").asLong()
+            >= RENEWAL_INTERVAL.toMillis();
   }
 
-  static List<ObjectNode> createTokenEntries(FencingToken token) {
+  public static List<ObjectNode> createTokenEntries(FencingToken token) {
     return List.of(
         createEntry(EPOCH_PREFIX + token.clusterId(), token.epoch()),
         createEntry(ATTEMPT_PREFIX + token.clusterId(), token.attempt()));
   }
 
-  static boolean hasStreamMarker(DeltaSnapshot snapshot) {
+  public boolean hasStreamMarker() {
     return snapshot.getTransactions().keySet().stream()
         .anyMatch(id -> id.startsWith(STREAM_PREFIX));
   }
 
-  static CommitMarker getMarker(DeltaSnapshot snapshot, SinkCommit commit) {
-    return new CommitMarker(
-        snapshot.getTransactionVersion(getSequenceId(commit)),
-        snapshot.getTransactionVersion(DIGEST_PREFIX + commit.ownerId()));
-  }
-
-  /** Returns whether the log includes {@code commit}, even if the table was replaced later. */
-  static boolean hasApplied(DeltaSnapshot snapshot, SinkCommit commit) {
-    long sequenceNumber = snapshot.getTransactionVersion(getSequenceId(commit));
-    return sequenceNumber >= commit.sequenceNumber()
-        || (sequenceNumber == 0 && snapshot.getTransactions().containsKey(getSequenceId(commit)));
-  }
-
-  /** Returns a positive number that identifies a data file, wherever its table is. */
-  static long computeFileId(String uri) {
-    return ReferencedFiles.hashName(uri).asLong() >>> 1 | 1;
+  @Override
+  public Optional<CommitMarker> findMarker(SinkCommit commit) {
+    return Optional.ofNullable(snapshot.getTransactions().get(getSequenceId(commit)))
+        .map(
+            marker ->
+                new CommitMarker(
+                    marker.path("version").asLong(),
+                    snapshot.getTransactionVersion(DIGEST_PREFIX + commit.ownerId())));
   }
 
   /**
    * Records that the batch {@code commit} is {@code version} of its table. It expires like the
    * commit's marker.
    */
-  static ObjectNode createVersionMarkerEntry(SinkCommit commit, long version) {
+  public static ObjectNode createVersionMarkerEntry(SinkCommit commit, long version) {
     return createEntry(getSequenceId(commit) + VERSION_SUFFIX, version);
   }
 
-  static Optional<JsonNode> findVersionMarker(DeltaSnapshot snapshot, SinkCommit commit) {
+  @Override
+  public Optional<VersionMarker> findVersionMarker(SinkCommit commit) {
     return Optional.ofNullable(
-        snapshot.getTransactions().get(getSequenceId(commit) + VERSION_SUFFIX));
+            snapshot.getTransactions().get(getSequenceId(commit) + VERSION_SUFFIX))
+        .map(
+            marker ->
+                new VersionMarker(
+                    marker.path("version").asLong(), marker.path("lastUpdated").asLong()));
   }
 
   /** Records the file that a stream job has added last, or with 0 that it is unknown. */
-  static ObjectNode createLastFileEntry(long fileId) {
+  public static ObjectNode createLastFileEntry(long fileId) {
     return createEntry(LAST_FILE_ID, fileId);
   }
 
-  static long getLastFileId(DeltaSnapshot snapshot) {
+  @Override
+  public long getLastFileId() {
     return snapshot.getTransactionVersion(LAST_FILE_ID);
   }
 
-  static List<ObjectNode> createMarkerEntries(SinkCommit commit) {
-    return Stream.concat(
-            Stream.of(
-                createEntry(getSequenceId(commit), commit.sequenceNumber()),
-                createEntry(
-                    DIGEST_PREFIX + commit.ownerId(), CommitMarker.ofCommit(commit).digest())),
-            commit.loadId().stream().map(loadId -> createEntry(LOAD_PREFIX + loadId, 1)))
-        .toList();
+  public static List<ObjectNode> createMarkerEntries(SinkCommit commit, CommitMarker marker) {
+    return List.of(
+        createEntry(getSequenceId(commit), marker.sequenceNumber()),
+        createEntry(DIGEST_PREFIX + commit.ownerId(), marker.digest()));
   }
 
-  static boolean hasLoadMarker(DeltaSnapshot snapshot, SinkCommit commit) {
-    return commit
-        .loadId()
-        .filter(loadId -> snapshot.getTransactions().containsKey(LOAD_PREFIX + loadId))
-        .isPresent();
+  public static ObjectNode createLoadEntry(String loadId) {
+    return createEntry(LOAD_PREFIX + loadId, 1);
+  }
+
+  @Override
+  public boolean hasLoadMarker(String loadId) {
+    return snapshot.getTransactions().containsKey(LOAD_PREFIX + loadId);
   }
 
   /** Returns whether {@code entry} sets the marker of the owner of {@code commit}. */
-  static boolean isMarkerEntry(JsonNode entry, SinkCommit commit) {
+  public static boolean isMarkerEntry(JsonNode entry, SinkCommit commit) {
     return entry.has("txn") && entry.at("/txn/appId").asText().equals(getSequenceId(commit));
   }
 
-  static List<String> getStreamOwnerIds(DeltaSnapshot snapshot) {
+  @Override
+  public List<String> getStreamOwnerIds() {
     return snapshot.getTransactions().keySet().stream()
         .filter(id -> id.startsWith(STREAM_PREFIX) && snapshot.getTransactionVersion(id) > 0)
         .map(id -> id.substring(STREAM_PREFIX.length()))
@@ -170,12 +161,12 @@ final class DeltaTransactions {
   }
 
   /** Records that the table no longer holds the results of a stream job. */
-  static ObjectNode createReleaseEntry(String streamOwnerId) {
+  public static ObjectNode createReleaseEntry(String streamOwnerId) {
     return createEntry(STREAM_PREFIX + streamOwnerId, 0);
   }
 
   /** Keeps the markers of old batch jobs out of the next checkpoint. */
-  static void expireBatchMarkers(DeltaSnapshot snapshot) {
+  public void expireBatchMarkers() {
     long cutoffMillis = System.currentTimeMillis() - BATCH_MARKER_RETENTION.toMillis();
     Map<String, JsonNode> transactions = snapshot.getTransactions();
     for (Map.Entry<String, JsonNode> entry : Map.copyOf(transactions).entrySet()) {
@@ -199,19 +190,11 @@ final class DeltaTransactions {
     return transaction.path("lastUpdated").asLong(Long.MAX_VALUE);
   }
 
-  private static long getEpoch(DeltaSnapshot snapshot, FencingToken token) {
-    return snapshot.getTransactionVersion(EPOCH_PREFIX + token.clusterId());
-  }
-
-  private static long getAttempt(DeltaSnapshot snapshot, FencingToken token) {
-    return snapshot.getTransactionVersion(ATTEMPT_PREFIX + token.clusterId());
-  }
-
   private static String getSequenceId(SinkCommit commit) {
     return (commit.isStream() ? STREAM_PREFIX : BATCH_PREFIX) + commit.ownerId();
   }
 
-  static ObjectNode createEntry(String applicationId, long version) {
+  private static ObjectNode createEntry(String applicationId, long version) {
     return DeltaJson.createEntry(
         "txn",
         DeltaJson.createObject()

@@ -1,8 +1,9 @@
 package dev.keelson.connectors.delta.publish;
 
 import dev.keelson.connectors.delta.integrity.DetachedCommits;
-import dev.keelson.connectors.delta.metadata.CommitSummary;
+import dev.keelson.connectors.delta.metadata.CommitSummarizer;
 import dev.keelson.connectors.delta.metadata.DeltaLogFiles;
+import dev.keelson.connectors.table.format.CommitSummary;
 import dev.keelson.storage.ObjectMetadata;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,14 +19,14 @@ import org.slf4j.LoggerFactory;
  *
  * @param deletionListener gets the version of each commit before its file is deleted
  */
-record LogCleaner(DeltaLogFiles files, long cutoffMillis, LongConsumer deletionListener) {
+public record LogCleaner(DeltaLogFiles files, long cutoffMillis, LongConsumer deletionListener) {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(LogCleaner.class);
 
   /** Bounds the memory of a listing. */
   private static final int MAX_FILE_COUNT = 20_000;
 
-  void deleteExpiredFiles() {
+  public void deleteExpiredFiles() {
     while (deleteOldestFiles()) {
       LOGGER.debug("Continuing the cleanup of {}", files.logUri());
     }
@@ -43,7 +44,9 @@ record LogCleaner(DeltaLogFiles files, long cutoffMillis, LongConsumer deletionL
     int start = 0;
     for (DeltaLogFiles.Checkpoint checkpoint : files.findCheckpoints(oldestFiles)) {
       Optional<CommitSummary> commit =
-          files.readCommit(checkpoint.version()).map(CommitSummary::new);
+          files
+              .readCommit(checkpoint.version())
+              .map(file -> CommitSummarizer.summarizeCommit(file, 0));
       if (commit.isEmpty()) {
         continue;
       }
@@ -51,7 +54,8 @@ record LogCleaner(DeltaLogFiles files, long cutoffMillis, LongConsumer deletionL
       while (files.getVersion(oldestFiles.get(end)) < checkpoint.version()) {
         end++;
       }
-      if (commit.get().getTimeMillis() > cutoffMillis
+      // A commit without a time never expires.
+      if (commit.get().writerTimeMillis().orElse(Long.MAX_VALUE) > cutoffMillis
           || !tryDeleteFiles(oldestFiles.subList(start, end))) {
         return false;
       }

@@ -1,16 +1,19 @@
 package dev.keelson.connectors.delta.schema;
 
+import dev.keelson.connectors.delta.metadata.DeltaMetadata;
+import dev.keelson.connectors.delta.metadata.DeltaSchema;
+import dev.keelson.connectors.table.format.TableColumn;
+import dev.keelson.connectors.table.format.TableSchema;
+import dev.keelson.connectors.table.format.TableTarget;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
-import dev.keelson.connectors.delta.metadata.DeltaCompatibility;
-import dev.keelson.connectors.delta.metadata.DeltaMetadata;
-import dev.keelson.connectors.delta.metadata.DeltaSchema;
-import dev.keelson.connectors.delta.metadata.DeltaTarget;
 import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.FieldDescriptor;
 import dev.keelson.protocol.plan.TableDefinition;
+import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -28,7 +31,7 @@ public final class ColumnProperties {
   private ColumnProperties() {}
 
   /** Returns the schema with which {@code target} creates a table or replaces its schema. */
-  static JsonNode createSchema(DeltaTarget target, DeltaMetadata stored) {
+  static JsonNode createSchema(TableTarget target, DeltaMetadata stored) {
     JsonNode schema = DeltaSchema.encodeColumns(target.layout().columns());
     for (JsonNode field : schema.path("fields")) {
       addDeclaredProperties(target.definition().getTable(), (ObjectNode) field);
@@ -44,42 +47,38 @@ public final class ColumnProperties {
     return schema;
   }
 
-  /** Returns a definition with the columns of {@code schema} and their properties. */
-  public static TableDefinition.Builder describeColumns(JsonNode schema) {
+  /** Returns a definition with the columns of {@code metadata} and their properties. */
+  public static TableDefinition.Builder describeColumns(DeltaMetadata metadata) {
+    JsonNode schema = metadata.schema();
     TableDefinition.Builder table =
         TableDefinition.newBuilder()
             .addAllColumns(TypeCodec.encodeFields(DeltaSchema.decodeColumns(schema)))
-            .addAllNotNullColumns(DeltaCompatibility.listNotNullColumns(schema));
+            .addAllNotNullColumns(DeltaSchema.listNotNullColumns(schema));
     for (JsonNode field : schema.path("fields")) {
       if (field.path("metadata").hasNonNull(COMMENT)) {
         table.putColumnComments(
             field.path("name").asText(), field.path("metadata").path(COMMENT).asText());
       }
     }
-    return adoptLengths(schema, table.build()).toBuilder();
+    return decodeSchema(metadata).adoptLengths(table.build()).toBuilder();
   }
 
-  /** Returns {@code table} with the lengths in {@code schema} that are below the declared ones. */
-  public static TableDefinition adoptLengths(JsonNode schema, TableDefinition table) {
-    TableDefinition.Builder limited = table.toBuilder();
-    for (FieldDescriptor column : table.getColumnsList()) {
-      int length = getMaxLength(schema, column.getName());
-      if (length < table.getMaxLengthsOrDefault(column.getName(), Integer.MAX_VALUE)) {
-        limited.putMaxLengths(column.getName(), length);
-      }
-    }
-    return limited.build();
-  }
-
-  /** Returns whether every row that {@code schema} allows satisfies the declared constraints. */
-  public static boolean impliesConstraints(JsonNode schema, TableDefinition table) {
-    return DeltaCompatibility.listNotNullColumns(schema).containsAll(table.getNotNullColumnsList())
-        && table.getMaxLengthsMap().entrySet().stream()
-            .allMatch(length -> getMaxLength(schema, length.getKey()) <= length.getValue());
+  public static TableSchema decodeSchema(DeltaMetadata metadata) {
+    List<TableColumn> columns =
+        DeltaSchema.listColumnFields(metadata.schema()).stream()
+            .map(
+                field ->
+                    new TableColumn(
+                        new Field(field.path("name").asText(), DeltaSchema.decodeFieldType(field)),
+                        field.path("nullable").asBoolean(true),
+                        getMaxLength(field.path("metadata")),
+                        DeltaSchema.hasNestedNotNull(field)))
+            .toList();
+    return new TableSchema(columns, metadata.getPartitionColumnNames());
   }
 
   /** Refuses to write a column with a constraint inside a ROW, ARRAY or MAP: none is checked. */
-  public static void checkNestedConstraints(JsonNode schema, DeltaTarget target) {
+  public static void checkNestedConstraints(JsonNode schema, TableTarget target) {
     for (FieldDescriptor column : target.definition().getTable().getColumnsList()) {
       if (findField(schema, column.getName())
           .filter(ColumnProperties::hasNestedConstraint)
@@ -93,7 +92,7 @@ public final class ColumnProperties {
   }
 
   private static boolean hasNestedConstraint(JsonNode field) {
-    return DeltaCompatibility.hasNestedNotNull(field)
+    return DeltaSchema.hasNestedNotNull(field)
         || (field.path("type").isObject() && field.path("metadata").has(SPARK_STRING_TYPE));
   }
 
@@ -133,16 +132,11 @@ public final class ColumnProperties {
     }
   }
 
-  private static int getMaxLength(JsonNode schema, String columnName) {
-    Optional<JsonNode> metadata =
-        findField(schema, columnName).map(field -> field.path("metadata"));
-    if (metadata.isEmpty()) {
-      return Integer.MAX_VALUE;
-    }
-    Matcher type = LIMITED_STRING.matcher(metadata.get().path(SPARK_STRING_TYPE).asText());
+  private static int getMaxLength(JsonNode metadata) {
+    Matcher type = LIMITED_STRING.matcher(metadata.path(SPARK_STRING_TYPE).asText());
     return type.matches()
         ? Integer.parseInt(type.group(1))
-        : metadata.get().path(BINARY_LENGTH).asInt(Integer.MAX_VALUE);
+        : metadata.path(BINARY_LENGTH).asInt(Integer.MAX_VALUE);
   }
 
   static Optional<JsonNode> findField(JsonNode schema, String name) {

@@ -1,16 +1,17 @@
 package dev.keelson.connectors.delta.schema;
 
+import dev.keelson.connectors.delta.metadata.DeltaJson;
+import dev.keelson.connectors.delta.metadata.DeltaMetadata;
+import dev.keelson.connectors.delta.metadata.DeltaProtocol;
+import dev.keelson.connectors.delta.metadata.DeltaRetention;
+import dev.keelson.connectors.delta.metadata.DeltaSchema;
+import dev.keelson.connectors.delta.metadata.DeltaSnapshot;
+import dev.keelson.connectors.table.format.TableTarget;
+import dev.keelson.connectors.table.metadata.LayoutResolver;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.primitives.Longs;
-import dev.keelson.connectors.delta.metadata.DeltaCompatibility;
-import dev.keelson.connectors.delta.metadata.DeltaJson;
-import dev.keelson.connectors.delta.metadata.DeltaMetadata;
-import dev.keelson.connectors.delta.metadata.DeltaProtocol;
-import dev.keelson.connectors.delta.metadata.DeltaSchema;
-import dev.keelson.connectors.delta.metadata.DeltaSnapshot;
-import dev.keelson.connectors.delta.metadata.DeltaTarget;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -23,9 +24,9 @@ public final class MetadataActions {
 
   /** Keeps the identity and the properties of a table that is replaced. */
   public static DeltaMetadata createMetadata(
-      DeltaTarget target, DeltaSnapshot snapshot, boolean isStream) {
+      TableTarget target, DeltaRetention retention, DeltaSnapshot snapshot, boolean isStream) {
     MetadataEditor editor = new MetadataEditor(snapshot);
-    target.getDeclaredProperties().forEach(editor::setProperty);
+    TablePropertyCheck.getDeclaredProperties(target).forEach(editor::setProperty);
     DeltaMetadata stored = editor.createMetadata();
     ObjectNode metadata = stored.action().deepCopy();
     ObjectNode configuration = metadata.withObjectProperty("configuration");
@@ -35,12 +36,13 @@ public final class MetadataActions {
           .put("id", UUID.randomUUID().toString())
           .put("createdTime", System.currentTimeMillis());
       metadata.putObject("format").put("provider", "parquet").putObject("options");
-      target.retention().addProperties(configuration, isStream);
+      retention.addProperties(configuration, isStream);
     }
     if (IndexedColumns.isClustered(snapshot)
-        && !DeltaCompatibility.hasSameLayout(snapshot, target.layout())) {
+        && !LayoutResolver.hasSameLayout(
+            ColumnProperties.decodeSchema(snapshot.getTableMetadata()), target.layout())) {
       throw DeltaProtocol.createFeatureError(
-          target.tableUri(), "replace the columns of", List.of("clustering"));
+          target.getTableUri(), "replace the columns of", List.of("clustering"));
     }
     if (stored.mapsColumns()) {
       ColumnIds.mapNewFields(schema, configuration);
@@ -58,7 +60,7 @@ public final class MetadataActions {
     ArrayNode partitionColumns = metadata.putArray("partitionColumns");
     target.layout().getPartitionColumns().forEach(column -> partitionColumns.add(column.name()));
     return ColumnNameCheck.checkReservedNames(
-        target.tableUri(), DeltaMetadata.createMetadata(metadata, schema));
+        target.getTableUri(), DeltaMetadata.createMetadata(metadata, schema));
   }
 
   /**

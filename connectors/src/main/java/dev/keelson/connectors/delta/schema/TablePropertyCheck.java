@@ -1,14 +1,14 @@
 package dev.keelson.connectors.delta.schema;
 
-import static java.util.Objects.requireNonNull;
-
-import com.google.common.collect.Sets;
-import dev.keelson.columnar.ErrorCode;
-import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.delta.metadata.DeltaMetadata;
 import dev.keelson.connectors.delta.metadata.DeltaRetention;
 import dev.keelson.connectors.delta.metadata.DeltaSnapshot;
-import dev.keelson.connectors.delta.metadata.DeltaTarget;
+import dev.keelson.connectors.table.format.TableTarget;
+import static java.util.Objects.requireNonNull;
+import com.google.common.collect.Sets;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.spi.TableOptions;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TablePropertyCheck {
   public static final String IGNORED_PROPERTIES_OPTION = "sink.ignored-properties";
+
+  private static final String PROPERTY_PREFIX = "delta.";
 
   /**
    * A writer obeys or maintains these, but setting one needs more than a change of the metadata.
@@ -85,6 +87,19 @@ public final class TablePropertyCheck {
 
   private TablePropertyCheck() {}
 
+  /** Returns the {@code delta.*} options, which become the properties of a new table. */
+  public static Map<String, String> getDeclaredProperties(TableTarget target) {
+    return parseProperties(new TableOptions(target.definition().getTable(), target.context()));
+  }
+
+  public static Map<String, String> parseProperties(TableOptions options) {
+    Map<String, String> properties = new TreeMap<>();
+    options
+        .getPrefixedOptions(PROPERTY_PREFIX)
+        .forEach((name, value) -> properties.put(PROPERTY_PREFIX + name, value));
+    return properties;
+  }
+
   public static void checkProperties(DeltaSnapshot snapshot, List<String> ignoredKeys) {
     Map<String, String> refusedProperties = new TreeMap<>(snapshot.getProperties());
     refusedProperties
@@ -132,9 +147,7 @@ public final class TablePropertyCheck {
   static String checkChange(DeltaSnapshot snapshot, String name, @Nullable String value) {
     Predicate<String> isObeyed = OBEYED_VALUES_BY_KEY.get(name);
     boolean removesStoredKey =
-        value == null
-            && name.startsWith(DeltaTarget.PROPERTY_PREFIX)
-            && snapshot.getProperty(name).isPresent();
+        value == null && name.startsWith(PROPERTY_PREFIX) && snapshot.getProperty(name).isPresent();
     if (FIXED_KEY.matcher(name).matches() || (isObeyed == null && !removesStoredKey)) {
       throw new KeelsonException(
           ErrorCode.INVALID_OPTION,
@@ -181,7 +194,7 @@ public final class TablePropertyCheck {
   }
 
   private static boolean isObeyed(String key, String value) {
-    return !key.startsWith(DeltaTarget.PROPERTY_PREFIX)
+    return !key.startsWith(PROPERTY_PREFIX)
         || StoredRules.isConstraintKey(key)
         || OBEYED_VALUES_BY_KEY.getOrDefault(key, _ -> false).test(value);
   }
@@ -192,7 +205,7 @@ public final class TablePropertyCheck {
 
   private static void acceptValues(Predicate<String> isObeyed, String... names) {
     for (String name : names) {
-      OBEYED_VALUES_BY_KEY.put(DeltaTarget.PROPERTY_PREFIX + name, isObeyed);
+      OBEYED_VALUES_BY_KEY.put(PROPERTY_PREFIX + name, isObeyed);
     }
   }
 }

@@ -1,14 +1,16 @@
 package dev.keelson.connectors.delta.schema;
 
+import dev.keelson.connectors.table.format.PartitionValueCheck;
+import dev.keelson.connectors.table.format.TableFile;
+import dev.keelson.connectors.table.format.TableMetadata;
+import dev.keelson.connectors.table.format.TableSchema;
+import dev.keelson.connectors.table.format.TableSnapshot;
 import com.google.common.collect.ImmutableMultiset;
 import com.google.common.collect.Multiset;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.TypeKind;
-import dev.keelson.connectors.delta.metadata.DeltaMetadata;
-import dev.keelson.connectors.delta.metadata.DeltaSnapshot;
-import dev.keelson.connectors.delta.metadata.FileAction;
 import dev.keelson.connectors.file.metadata.PartitionPaths;
 import dev.keelson.protocol.connector.FileSplit;
 import dev.keelson.protocol.connector.PartitionValue;
@@ -16,6 +18,7 @@ import dev.keelson.spi.TableOptions;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 
@@ -26,7 +29,8 @@ import java.util.regex.Pattern;
  *
  * @param isUtc whether the user has chosen to read them as UTC
  */
-public record ZonelessPartitionTimes(String tableUri, boolean isUtc) {
+public record ZonelessPartitionTimes(String tableUri, boolean isUtc)
+    implements PartitionValueCheck {
 
   public static final String OPTION = "partition.on-missing-time-zone";
 
@@ -41,16 +45,15 @@ public record ZonelessPartitionTimes(String tableUri, boolean isUtc) {
    * Checks all files, also those of pruned partitions, because another zone could select them.
    * Returns warnings about the files of f316c2a, which may be rewrites of another engine's files.
    */
-  public List<String> checkTable(DeltaSnapshot snapshot, List<Field> usedColumns) {
-    List<String> columnNames = listCheckedColumns(snapshot.getTableMetadata(), usedColumns);
+  @Override
+  public List<String> checkTable(TableSnapshot snapshot, List<Field> usedColumns) {
+    List<String> columnNames = listCheckedColumns(snapshot.getSchema(), usedColumns);
     Map<String, PartitionValue> examplesByColumn = new TreeMap<>();
     if (!columnNames.isEmpty()) {
-      snapshot
-          .getFiles()
-          .forEachFile(
-              file ->
-                  checkFile(file.uri(), snapshot.getCodec().getPartitionValues(file), columnNames)
-                      .forEach(value -> examplesByColumn.putIfAbsent(value.getColumn(), value)));
+      snapshot.forEachFile(
+          file ->
+              checkFile(file.getUri(), snapshot.getCodec().getPartitionValues(file), columnNames)
+                  .forEach(value -> examplesByColumn.putIfAbsent(value.getColumn(), value)));
     }
     return examplesByColumn.values().stream()
         .map(
@@ -60,17 +63,23 @@ public record ZonelessPartitionTimes(String tableUri, boolean isUtc) {
         .toList();
   }
 
+  @Override
+  public Consumer<FileSplit> createFileCheck(TableMetadata metadata, List<Field> usedColumns) {
+    List<String> columnNames = listCheckedColumns(metadata.getSchema(), usedColumns);
+    return file -> checkFile(file.getUri(), file.getPartitionValuesList(), columnNames);
+  }
+
   /**
    * Returns the names of the partition columns among {@code usedColumns} whose values need a zone.
    */
-  public List<String> listCheckedColumns(DeltaMetadata metadata, List<Field> usedColumns) {
+  private List<String> listCheckedColumns(TableSchema schema, List<Field> usedColumns) {
     List<String> names =
-        metadata.getPartitionColumnNames().stream()
+        schema.partitionColumnNames().stream()
             .filter(name -> usedColumns.stream().map(Field::name).anyMatch(name::equalsIgnoreCase))
             .toList();
     return isUtc || names.isEmpty()
         ? List.of()
-        : metadata.getColumns().stream()
+        : schema.getFields().stream()
             .filter(column -> column.type().kind() == TypeKind.TIMESTAMP_TZ)
             .map(Field::name)
             .filter(name -> names.stream().anyMatch(name::equalsIgnoreCase))
@@ -81,30 +90,25 @@ public record ZonelessPartitionTimes(String tableUri, boolean isUtc) {
    * Returns a test for the files whose values have an unknown zone. A copy of their rows must keep
    * the text of those values, or later readers would take it for UTC without the option.
    */
-  public static Predicate<FileAction> createUnknownZoneFilter(DeltaSnapshot snapshot) {
-    if (!snapshot.exists()) {
-      return _ -> false;
-    }
-    String tableUri = snapshot.getTableUri();
-    DeltaMetadata metadata = snapshot.getTableMetadata();
+  @Override
+  public Predicate<TableFile> createAmbiguityFilter(TableMetadata metadata) {
+    TableSchema schema = metadata.getSchema();
     List<String> columnNames =
-        new ZonelessPartitionTimes(tableUri, false)
-            .listCheckedColumns(metadata, metadata.getColumns());
+        new ZonelessPartitionTimes(tableUri, false).listCheckedColumns(schema, schema.getFields());
     if (columnNames.isEmpty()) {
       return _ -> false;
     }
     return file -> {
-      List<PartitionValue> values = snapshot.getCodec().getPartitionValues(file);
+      List<PartitionValue> values = metadata.getCodec().getPartitionValues(file);
       return !selectZonelessValues(values, columnNames).isEmpty()
-          && !isFirstReleaseFile(tableUri, file.uri(), values);
+          && !isFirstReleaseFile(tableUri, file.getUri(), values);
     };
   }
 
-  /**
-   * Returns whether the partition times of all {@code files} are in UTC although without a zone.
-   */
-  public static boolean hasImpliedUtc(String tableUri, List<FileSplit> files) {
-    return files.stream()
+  /** Only a time that is known to be in UTC, although without a zone, gets its zone in a copy. */
+  @Override
+  public boolean keepsValuesInCopy(List<FileSplit> originals) {
+    return !originals.stream()
         .allMatch(
             file -> isFirstReleaseFile(tableUri, file.getUri(), file.getPartitionValuesList()));
   }
@@ -148,7 +152,7 @@ public record ZonelessPartitionTimes(String tableUri, boolean isUtc) {
    * Returns the values of {@code columnNames} that lack a zone, or throws if another engine may
    * have written them.
    */
-  public List<PartitionValue> checkFile(
+  private List<PartitionValue> checkFile(
       String uri, List<PartitionValue> values, List<String> columnNames) {
     List<PartitionValue> zonelessValues = selectZonelessValues(values, columnNames);
     if (!zonelessValues.isEmpty() && !isFirstReleaseFile(tableUri, uri, values)) {

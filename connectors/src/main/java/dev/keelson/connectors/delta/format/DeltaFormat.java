@@ -1,0 +1,135 @@
+package dev.keelson.connectors.delta.format;
+
+import dev.keelson.connectors.delta.metadata.DeltaLog;
+import dev.keelson.connectors.delta.metadata.DeltaLogFiles;
+import dev.keelson.connectors.delta.metadata.DeltaMetadata;
+import dev.keelson.connectors.delta.metadata.DeltaRetention;
+import dev.keelson.connectors.delta.schema.ZonelessPartitionTimes;
+import dev.keelson.connectors.delta.write.DeltaFileWriters;
+import dev.keelson.connectors.delta.write.DeltaVectorWriter;
+import dev.keelson.connectors.table.format.DeletionVectorWriter;
+import dev.keelson.connectors.table.format.FormatTerms;
+import dev.keelson.connectors.table.format.LogWriter;
+import dev.keelson.connectors.table.format.PartitionValueCheck;
+import dev.keelson.connectors.table.format.RetentionPolicy;
+import dev.keelson.connectors.table.format.TableFormat;
+import dev.keelson.connectors.table.format.TableHistory;
+import dev.keelson.connectors.table.format.TableLog;
+import dev.keelson.connectors.table.format.TableSnapshot;
+import dev.keelson.columnar.MemoryReservation;
+import dev.keelson.connectors.file.metadata.TableLayout;
+import dev.keelson.connectors.file.write.PartitionedWriter;
+import dev.keelson.formats.parquet.ParquetFormat;
+import dev.keelson.protocol.connector.TableWriteFormat;
+import dev.keelson.spi.ConnectorContext;
+import dev.keelson.spi.TableOptions;
+import dev.keelson.storage.ObjectStore;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/** A Delta Lake table with the options of one declaration. */
+public final class DeltaFormat implements TableFormat {
+  private static final FormatTerms TERMS =
+      new FormatTerms(
+          "Delta",
+          DeltaMetadata.APPEND_ONLY,
+          "deletedFileRetentionDuration",
+          "delta.logRetentionDuration");
+
+  private final ConnectorContext context;
+  private final String tableUri;
+  private final ParquetFormat fileFormat;
+  private final DeltaRetention retention;
+  private final ZonelessPartitionTimes zonelessTimes;
+  private final DeltaLogFiles logFiles;
+
+  private DeltaFormat(ConnectorContext context, TableOptions options) {
+    this.context = context;
+    tableUri = options.getPathUri();
+    fileFormat = ParquetFormat.createFormat(context.objectStore(), options);
+    retention = DeltaRetention.parseOptions(options);
+    zonelessTimes = ZonelessPartitionTimes.parseOptions(options);
+    logFiles = DeltaLogFiles.ofTable(context.objectStore(), tableUri);
+  }
+
+  public static DeltaFormat parseOptions(ConnectorContext context, TableOptions options) {
+    return new DeltaFormat(context, options);
+  }
+
+  public DeltaRetention getRetention() {
+    return retention;
+  }
+
+  @Override
+  public FormatTerms getTerms() {
+    return TERMS;
+  }
+
+  @Override
+  public String getTableUri() {
+    return tableUri;
+  }
+
+  @Override
+  public String getMetadataDirectoryUri() {
+    return logFiles.logUri();
+  }
+
+  @Override
+  public ObjectStore getStore() {
+    return context.objectStore();
+  }
+
+  @Override
+  public ParquetFormat getFileFormat() {
+    return fileFormat;
+  }
+
+  @Override
+  public TableLog openLog(Supplier<MemoryReservation> reservations) {
+    return new DeltaTableLog(
+        this, new DeltaLog(context.withMemory(reservations), fileFormat, tableUri));
+  }
+
+  @Override
+  public TableHistory getHistory() {
+    return new DeltaTableHistory(tableUri, logFiles);
+  }
+
+  @Override
+  public LogWriter createLogWriter(TableLog log) {
+    return new DeltaChangeWriter(this, ((DeltaTableLog) log).getDeltaLog());
+  }
+
+  @Override
+  public RetentionPolicy resolveRetention(TableSnapshot snapshot) {
+    return retention.resolvePolicy(((DeltaTableSnapshot) snapshot).getState());
+  }
+
+  @Override
+  public PartitionValueCheck getPartitionValueCheck() {
+    return zonelessTimes;
+  }
+
+  @Override
+  public boolean allowsEmptyPartitionValues() {
+    return false;
+  }
+
+  @Override
+  public PartitionedWriter createFileWriter(
+      TableWriteFormat writeFormat, TableLayout layout, String directoryUri, String writerName) {
+    return DeltaFileWriters.createWriter(this, writeFormat, layout, directoryUri, writerName);
+  }
+
+  @Override
+  public DeletionVectorWriter createVectorWriter(String directoryUri) {
+    return new DeltaVectorWriter(getStore(), directoryUri);
+  }
+
+  @Override
+  public Predicate<String> createTableFileFilter(TableSnapshot snapshot) {
+    return new DeltaFileFilter(
+        this, ((DeltaTableSnapshot) snapshot).getState().getTableMetadata().mapsColumns());
+  }
+}
