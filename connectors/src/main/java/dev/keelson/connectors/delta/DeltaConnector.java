@@ -1,5 +1,6 @@
 package dev.keelson.connectors.delta;
 
+import com.google.common.base.Splitter;
 import dev.keelson.connectors.delta.format.DeltaFormat;
 import dev.keelson.connectors.delta.metadata.DeltaLog;
 import dev.keelson.connectors.delta.metadata.DeltaSchema;
@@ -7,7 +8,6 @@ import dev.keelson.connectors.delta.schema.TablePropertyCheck;
 import dev.keelson.connectors.delta.schema.ZonelessPartitionTimes;
 import dev.keelson.connectors.table.TableSources;
 import dev.keelson.connectors.table.format.TableTarget;
-import com.google.common.base.Splitter;
 import dev.keelson.protocol.plan.FieldDescriptor;
 import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.protocol.plan.TableDefinition;

@@ -1,5 +1,9 @@
 package dev.keelson.connectors.delta;
 
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.delta.format.DeltaFormat;
 import dev.keelson.connectors.delta.format.DeltaTableSnapshot;
 import dev.keelson.connectors.delta.integrity.DetachedCommits;
@@ -19,10 +23,6 @@ import dev.keelson.connectors.table.TableFormatSink;
 import dev.keelson.connectors.table.format.TableSnapshot;
 import dev.keelson.connectors.table.format.TableTarget;
 import dev.keelson.connectors.table.metadata.LayoutResolver;
-import com.google.common.collect.Lists;
-import com.google.protobuf.ByteString;
-import dev.keelson.columnar.ErrorCode;
-import dev.keelson.columnar.KeelsonException;
 import dev.keelson.protocol.plan.SinkDefinition.Mode;
 import dev.keelson.protocol.plan.TableCommand;
 import dev.keelson.protocol.plan.TableDefinition;

@@ -1,5 +1,8 @@
 package dev.keelson.connectors.delta;
 
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
+import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.delta.metadata.DeltaLog;
 import dev.keelson.connectors.delta.metadata.DeltaMetadata;
 import dev.keelson.connectors.delta.metadata.DeltaRetention;
@@ -8,9 +11,6 @@ import dev.keelson.connectors.delta.schema.ColumnProperties;
 import dev.keelson.connectors.delta.schema.MetadataEditor;
 import dev.keelson.connectors.delta.schema.StoredPrimaryKey;
 import dev.keelson.connectors.delta.schema.TablePropertyCheck;
-import com.google.common.collect.Maps;
-import com.google.common.collect.Sets;
-import dev.keelson.columnar.KeelsonException;
 import dev.keelson.protocol.plan.TableCommand;
 import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.spi.StoredTable;

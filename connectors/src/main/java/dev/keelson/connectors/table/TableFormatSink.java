@@ -1,5 +1,6 @@
 package dev.keelson.connectors.table;
 
+import dev.keelson.columnar.Field;
 import dev.keelson.connectors.table.command.CommandSource;
 import dev.keelson.connectors.table.command.CommandWriter;
 import dev.keelson.connectors.table.format.TableLog;
@@ -8,7 +9,6 @@ import dev.keelson.connectors.table.format.TableTarget;
 import dev.keelson.connectors.table.publish.TableCommitter;
 import dev.keelson.connectors.table.write.RowInserter;
 import dev.keelson.connectors.table.write.RowRemover;
-import dev.keelson.columnar.Field;
 import dev.keelson.connectors.write.RowStagingWriter;
 import dev.keelson.protocol.plan.ReadSet;
 import dev.keelson.protocol.plan.SinkDefinition.Mode;

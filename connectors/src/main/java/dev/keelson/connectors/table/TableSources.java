@@ -1,12 +1,12 @@
 package dev.keelson.connectors.table;
 
+import dev.keelson.columnar.BatchConsumer;
+import dev.keelson.columnar.Field;
+import dev.keelson.connectors.encoding.Messages;
 import dev.keelson.connectors.table.command.CommandSource;
 import dev.keelson.connectors.table.format.TableFormat;
 import dev.keelson.connectors.table.history.HistorySource;
 import dev.keelson.connectors.table.stream.TableStream;
-import dev.keelson.columnar.BatchConsumer;
-import dev.keelson.columnar.Field;
-import dev.keelson.connectors.encoding.Messages;
 import dev.keelson.protocol.plan.FieldDescriptor;
 import dev.keelson.protocol.plan.TableCommand;
 import dev.keelson.protocol.plan.TableDefinition;

@@ -1,13 +1,14 @@
 package dev.keelson.connectors.delta;
 
-import dev.keelson.connectors.delta.metadata.FileAction;
 import static dev.keelson.connectors.TestTables.TOKEN;
 import static dev.keelson.connectors.TestTables.assertFailure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.connectors.TestTables;
+import dev.keelson.connectors.delta.metadata.FileAction;
 import dev.keelson.connectors.file.publish.StagedFiles;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.ReadSet;

@@ -1,5 +1,8 @@
 package dev.keelson.connectors.delta.format;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.primitives.Ints;
+import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.delta.integrity.CommitDigests;
 import dev.keelson.connectors.delta.metadata.CommitFile;
 import dev.keelson.connectors.delta.metadata.DeltaJson;
@@ -10,6 +13,7 @@ import dev.keelson.connectors.delta.metadata.FileAction;
 import dev.keelson.connectors.delta.publish.DeltaLogWriter;
 import dev.keelson.connectors.delta.publish.DeltaTransactions;
 import dev.keelson.connectors.delta.publish.LogCleaner;
+import dev.keelson.connectors.publish.CommitMarker;
 import dev.keelson.connectors.table.format.FileEntry;
 import dev.keelson.connectors.table.format.LogWriter;
 import dev.keelson.connectors.table.format.TableChange;
@@ -17,10 +21,6 @@ import dev.keelson.connectors.table.format.TableFile;
 import dev.keelson.connectors.table.format.TableMetadata;
 import dev.keelson.connectors.table.format.TableTarget;
 import dev.keelson.connectors.table.format.TableUpdate;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.google.common.primitives.Ints;
-import dev.keelson.columnar.KeelsonException;
-import dev.keelson.connectors.publish.CommitMarker;
 import dev.keelson.formats.io.ParallelRequests;
 import dev.keelson.spi.publish.FencingToken;
 import dev.keelson.spi.publish.SinkCommit;

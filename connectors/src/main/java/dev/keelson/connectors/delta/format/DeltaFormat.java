@@ -1,5 +1,6 @@
 package dev.keelson.connectors.delta.format;
 
+import dev.keelson.columnar.MemoryReservation;
 import dev.keelson.connectors.delta.metadata.DeltaLog;
 import dev.keelson.connectors.delta.metadata.DeltaLogFiles;
 import dev.keelson.connectors.delta.metadata.DeltaMetadata;
@@ -7,6 +8,8 @@ import dev.keelson.connectors.delta.metadata.DeltaRetention;
 import dev.keelson.connectors.delta.schema.ZonelessPartitionTimes;
 import dev.keelson.connectors.delta.write.DeltaFileWriters;
 import dev.keelson.connectors.delta.write.DeltaVectorWriter;
+import dev.keelson.connectors.file.metadata.TableLayout;
+import dev.keelson.connectors.file.write.PartitionedWriter;
 import dev.keelson.connectors.table.format.DeletionVectorWriter;
 import dev.keelson.connectors.table.format.FormatTerms;
 import dev.keelson.connectors.table.format.LogWriter;
@@ -16,9 +19,6 @@ import dev.keelson.connectors.table.format.TableFormat;
 import dev.keelson.connectors.table.format.TableHistory;
 import dev.keelson.connectors.table.format.TableLog;
 import dev.keelson.connectors.table.format.TableSnapshot;
-import dev.keelson.columnar.MemoryReservation;
-import dev.keelson.connectors.file.metadata.TableLayout;
-import dev.keelson.connectors.file.write.PartitionedWriter;
 import dev.keelson.formats.parquet.ParquetFormat;
 import dev.keelson.protocol.connector.TableWriteFormat;
 import dev.keelson.spi.ConnectorContext;

@@ -1,12 +1,12 @@
 package dev.keelson.connectors.delta.format;
 
+import com.google.common.collect.ContiguousSet;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.delta.metadata.CommitFile;
 import dev.keelson.connectors.delta.metadata.DeltaLogFiles;
 import dev.keelson.connectors.table.format.LogCommit;
 import dev.keelson.connectors.table.format.TableHistory;
-import com.google.common.collect.ContiguousSet;
-import dev.keelson.columnar.ErrorCode;
-import dev.keelson.columnar.KeelsonException;
 import dev.keelson.formats.io.ParallelRequests;
 import dev.keelson.storage.ChunkBuffer;
 import dev.keelson.storage.ObjectMetadata;

@@ -1,5 +1,7 @@
 package dev.keelson.connectors.delta.format;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.Suppliers;
 import dev.keelson.connectors.delta.metadata.DeltaMetadata;
 import dev.keelson.connectors.delta.metadata.FileActionCodec;
 import dev.keelson.connectors.delta.schema.ColumnProperties;
@@ -7,8 +9,6 @@ import dev.keelson.connectors.delta.schema.StoredPrimaryKey;
 import dev.keelson.connectors.delta.schema.StoredRules;
 import dev.keelson.connectors.table.format.TableMetadata;
 import dev.keelson.connectors.table.format.TableSchema;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.google.common.base.Suppliers;
 import dev.keelson.protocol.plan.TableDefinition;
 import java.util.List;
 import java.util.function.Supplier;

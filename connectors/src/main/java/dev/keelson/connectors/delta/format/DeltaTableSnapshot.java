@@ -1,5 +1,10 @@
 package dev.keelson.connectors.delta.format;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.Field;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.columnar.TypeKind;
 import dev.keelson.connectors.delta.metadata.DeltaMetadata;
 import dev.keelson.connectors.delta.metadata.DeltaProtocol;
 import dev.keelson.connectors.delta.metadata.DeltaSnapshot;
@@ -14,11 +19,6 @@ import dev.keelson.connectors.table.format.TableMetadata;
 import dev.keelson.connectors.table.format.TableSchema;
 import dev.keelson.connectors.table.format.TableSnapshot;
 import dev.keelson.connectors.table.format.TableTarget;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.keelson.columnar.ErrorCode;
-import dev.keelson.columnar.Field;
-import dev.keelson.columnar.KeelsonException;
-import dev.keelson.columnar.TypeKind;
 import dev.keelson.protocol.connector.TableWriteFormat;
 import dev.keelson.protocol.plan.TableCommand;
 import java.util.ArrayList;

@@ -1,12 +1,13 @@
 package dev.keelson.connectors.delta.metadata;
 
-import dev.keelson.connectors.table.format.CommitSummary;
 import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Iterators;
 import com.google.common.hash.Hashing;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.connectors.table.format.CommitSummary;
 import dev.keelson.storage.ObjectMetadata;
 import dev.keelson.storage.ObjectStore;
 import java.io.ByteArrayInputStream;

@@ -1,7 +1,7 @@
 package dev.keelson.connectors.delta.metadata;
 
-import dev.keelson.connectors.table.format.CommitSummary;
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.keelson.connectors.table.format.CommitSummary;
 import java.util.Optional;
 import java.util.OptionalLong;
 

@@ -1,7 +1,7 @@
 package dev.keelson.connectors.delta.metadata;
 
-import dev.keelson.connectors.table.metadata.FingerprintMap;
 import dev.keelson.columnar.MemoryReservation;
+import dev.keelson.connectors.table.metadata.FingerprintMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;

@@ -1,7 +1,7 @@
 package dev.keelson.connectors.delta.metadata;
 
-import dev.keelson.connectors.table.format.RetentionPolicy;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.keelson.connectors.table.format.RetentionPolicy;
 import dev.keelson.spi.TableOptions;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;

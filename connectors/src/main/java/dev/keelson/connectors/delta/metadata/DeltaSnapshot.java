@@ -1,9 +1,9 @@
 package dev.keelson.connectors.delta.metadata;
 
-import dev.keelson.connectors.table.metadata.FingerprintMap;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.keelson.columnar.MemoryReservation;
 import dev.keelson.connectors.file.metadata.PartitionPaths;
+import dev.keelson.connectors.table.metadata.FingerprintMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

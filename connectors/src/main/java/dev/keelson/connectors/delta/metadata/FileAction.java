@@ -1,10 +1,5 @@
 package dev.keelson.connectors.delta.metadata;
 
-import dev.keelson.connectors.delta.statistics.FileStatistics;
-import dev.keelson.connectors.delta.statistics.StatisticsEncoder;
-import dev.keelson.connectors.table.format.FileEntry;
-import dev.keelson.connectors.table.format.TableFile;
-import dev.keelson.connectors.table.metadata.FingerprintMap;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.BooleanNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -13,7 +8,12 @@ import com.google.common.base.Strings;
 import com.google.common.hash.HashCode;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.connectors.delta.statistics.FileStatistics;
+import dev.keelson.connectors.delta.statistics.StatisticsEncoder;
 import dev.keelson.connectors.file.metadata.PartitionPaths;
+import dev.keelson.connectors.table.format.FileEntry;
+import dev.keelson.connectors.table.format.TableFile;
+import dev.keelson.connectors.table.metadata.FingerprintMap;
 import dev.keelson.protocol.connector.DeletionVector;
 import dev.keelson.protocol.connector.PartitionValue;
 import dev.keelson.protocol.connector.StagedFile;

@@ -1,16 +1,16 @@
 package dev.keelson.connectors.delta.metadata;
 
-import dev.keelson.connectors.delta.statistics.FileStatistics;
-import dev.keelson.connectors.delta.statistics.StatisticsEncoder;
-import dev.keelson.connectors.table.format.FileCodec;
-import dev.keelson.connectors.table.format.TableFile;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Suppliers;
 import com.google.common.primitives.Ints;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.Field;
+import dev.keelson.connectors.delta.statistics.FileStatistics;
+import dev.keelson.connectors.delta.statistics.StatisticsEncoder;
 import dev.keelson.connectors.file.metadata.ColumnMapping;
 import dev.keelson.connectors.file.metadata.PartitionPaths;
+import dev.keelson.connectors.table.format.FileCodec;
+import dev.keelson.connectors.table.format.TableFile;
 import dev.keelson.formats.IntegerTypes;
 import dev.keelson.formats.RangeFilter;
 import dev.keelson.formats.ValueRange;

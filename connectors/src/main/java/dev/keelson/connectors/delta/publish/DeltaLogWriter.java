@@ -1,5 +1,16 @@
 package dev.keelson.connectors.delta.publish;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.keelson.columnar.ColumnValues;
+import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.Field;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.columnar.RowBatch;
 import dev.keelson.connectors.delta.metadata.CommitFile;
 import dev.keelson.connectors.delta.metadata.DeltaCheckpoint;
 import dev.keelson.connectors.delta.metadata.DeltaJson;
@@ -9,18 +20,8 @@ import dev.keelson.connectors.delta.metadata.DeltaMetadata;
 import dev.keelson.connectors.delta.metadata.DeltaSnapshot;
 import dev.keelson.connectors.delta.metadata.FileAction;
 import dev.keelson.connectors.delta.metadata.LogEntries;
-import dev.keelson.connectors.table.format.CommitSummary;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.keelson.columnar.ColumnValues;
-import dev.keelson.columnar.DataType;
-import dev.keelson.columnar.ErrorCode;
-import dev.keelson.columnar.Field;
-import dev.keelson.columnar.KeelsonException;
-import dev.keelson.columnar.RowBatch;
 import dev.keelson.connectors.file.write.DataFileWriter;
+import dev.keelson.connectors.table.format.CommitSummary;
 import dev.keelson.formats.parquet.ParquetFormat;
 import dev.keelson.storage.ChunkBuffer;
 import dev.keelson.storage.ObjectMetadata;

@@ -1,15 +1,15 @@
 package dev.keelson.connectors.delta.publish;
 
-import dev.keelson.connectors.delta.metadata.DeltaJson;
-import dev.keelson.connectors.delta.metadata.DeltaMetadata;
-import dev.keelson.connectors.delta.metadata.DeltaRetention;
-import dev.keelson.connectors.delta.metadata.DeltaSnapshot;
-import dev.keelson.connectors.table.format.TableMarkers;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.connectors.delta.metadata.DeltaJson;
+import dev.keelson.connectors.delta.metadata.DeltaMetadata;
+import dev.keelson.connectors.delta.metadata.DeltaRetention;
+import dev.keelson.connectors.delta.metadata.DeltaSnapshot;
 import dev.keelson.connectors.publish.CommitMarker;
+import dev.keelson.connectors.table.format.TableMarkers;
 import dev.keelson.spi.publish.FencingToken;
 import dev.keelson.spi.publish.SinkCommit;
 import java.time.Duration;

@@ -1,13 +1,14 @@
 package dev.keelson.connectors.delta.schema;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Sets;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.delta.metadata.DeltaMetadata;
 import dev.keelson.connectors.delta.metadata.DeltaRetention;
 import dev.keelson.connectors.delta.metadata.DeltaSnapshot;
 import dev.keelson.connectors.table.format.TableTarget;
-import static java.util.Objects.requireNonNull;
-import com.google.common.collect.Sets;
-import dev.keelson.columnar.ErrorCode;
-import dev.keelson.columnar.KeelsonException;
 import dev.keelson.spi.TableOptions;
 import java.util.List;
 import java.util.Locale;

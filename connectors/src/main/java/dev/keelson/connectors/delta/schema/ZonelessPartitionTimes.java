@@ -1,10 +1,5 @@
 package dev.keelson.connectors.delta.schema;
 
-import dev.keelson.connectors.table.format.PartitionValueCheck;
-import dev.keelson.connectors.table.format.TableFile;
-import dev.keelson.connectors.table.format.TableMetadata;
-import dev.keelson.connectors.table.format.TableSchema;
-import dev.keelson.connectors.table.format.TableSnapshot;
 import com.google.common.collect.ImmutableMultiset;
 import com.google.common.collect.Multiset;
 import dev.keelson.columnar.ErrorCode;
@@ -12,6 +7,11 @@ import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.TypeKind;
 import dev.keelson.connectors.file.metadata.PartitionPaths;
+import dev.keelson.connectors.table.format.PartitionValueCheck;
+import dev.keelson.connectors.table.format.TableFile;
+import dev.keelson.connectors.table.format.TableMetadata;
+import dev.keelson.connectors.table.format.TableSchema;
+import dev.keelson.connectors.table.format.TableSnapshot;
 import dev.keelson.protocol.connector.FileSplit;
 import dev.keelson.protocol.connector.PartitionValue;
 import dev.keelson.spi.TableOptions;

@@ -1,7 +1,7 @@
 package dev.keelson.connectors.delta.write;
 
-import dev.keelson.connectors.table.format.TableFormat;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.base.Strings;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.TypeKind;
@@ -9,6 +9,7 @@ import dev.keelson.connectors.file.metadata.ColumnMapping;
 import dev.keelson.connectors.file.metadata.PartitionPaths;
 import dev.keelson.connectors.file.metadata.TableLayout;
 import dev.keelson.connectors.file.write.PartitionedWriter;
+import dev.keelson.connectors.table.format.TableFormat;
 import dev.keelson.formats.parquet.ParquetWriteOptions;
 import dev.keelson.protocol.connector.PartitionValue;
 import dev.keelson.protocol.connector.TableWriteFormat;

@@ -1,7 +1,5 @@
 package dev.keelson.connectors.table.command;
 
-import dev.keelson.connectors.table.format.TableSnapshot;
-import dev.keelson.connectors.table.metadata.DroppedFields;
 import com.google.protobuf.ByteString;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.Column;
@@ -9,6 +7,8 @@ import dev.keelson.columnar.ColumnValues;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.RowBatch;
+import dev.keelson.connectors.table.format.TableSnapshot;
+import dev.keelson.connectors.table.metadata.DroppedFields;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.TableCommand;
 import dev.keelson.spi.ConnectorContext;

@@ -1,15 +1,15 @@
 package dev.keelson.connectors.table.command;
 
-import dev.keelson.connectors.table.format.TableTarget;
-import dev.keelson.connectors.table.metadata.DroppedFields;
-import dev.keelson.connectors.table.write.FileEditor;
-import dev.keelson.connectors.table.write.FileWriterFactory;
 import com.google.common.base.Preconditions;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.connectors.encoding.Messages;
 import dev.keelson.connectors.file.write.PartitionedWriter;
+import dev.keelson.connectors.table.format.TableTarget;
+import dev.keelson.connectors.table.metadata.DroppedFields;
+import dev.keelson.connectors.table.write.FileEditor;
+import dev.keelson.connectors.table.write.FileWriterFactory;
 import dev.keelson.protocol.connector.FileGroup;
 import dev.keelson.protocol.connector.FileSplit;
 import dev.keelson.protocol.connector.StagedFile;

@@ -1,10 +1,11 @@
 package dev.keelson.connectors.table.command;
 
-import dev.keelson.connectors.table.format.TableFile;
-import dev.keelson.connectors.table.format.TableSnapshot;
 import static java.util.Objects.requireNonNull;
+
 import com.google.common.primitives.Bytes;
 import dev.keelson.columnar.ByteWriter;
+import dev.keelson.connectors.table.format.TableFile;
+import dev.keelson.connectors.table.format.TableSnapshot;
 import dev.keelson.protocol.connector.FileGroup;
 import dev.keelson.protocol.connector.FileSplit;
 import dev.keelson.protocol.connector.PartitionValue;

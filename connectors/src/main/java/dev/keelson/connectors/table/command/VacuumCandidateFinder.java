@@ -1,5 +1,8 @@
 package dev.keelson.connectors.table.command;
 
+import com.google.common.base.Suppliers;
+import com.google.common.collect.ImmutableMap;
+import com.google.common.hash.HashCode;
 import dev.keelson.connectors.table.format.LogCommit;
 import dev.keelson.connectors.table.format.TableFile;
 import dev.keelson.connectors.table.format.TableLog;
@@ -7,9 +10,6 @@ import dev.keelson.connectors.table.format.TableSnapshot;
 import dev.keelson.connectors.table.format.TableTarget;
 import dev.keelson.connectors.table.metadata.FingerprintMap;
 import dev.keelson.connectors.table.metadata.ReferencedFiles;
-import com.google.common.base.Suppliers;
-import com.google.common.collect.ImmutableMap;
-import com.google.common.hash.HashCode;
 import dev.keelson.protocol.connector.VacuumCandidates;
 import dev.keelson.spi.write.TaskServices;
 import dev.keelson.storage.ChunkBuffer;

@@ -1,10 +1,5 @@
 package dev.keelson.connectors.table.history;
 
-import dev.keelson.connectors.table.format.CommitSummary;
-import dev.keelson.connectors.table.format.LogCommit;
-import dev.keelson.connectors.table.format.TableFormat;
-import dev.keelson.connectors.table.format.TableHistory;
-import dev.keelson.connectors.table.format.TableSnapshot;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.keelson.columnar.BatchConsumer;
@@ -14,6 +9,11 @@ import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.encoding.Messages;
+import dev.keelson.connectors.table.format.CommitSummary;
+import dev.keelson.connectors.table.format.LogCommit;
+import dev.keelson.connectors.table.format.TableFormat;
+import dev.keelson.connectors.table.format.TableHistory;
+import dev.keelson.connectors.table.format.TableSnapshot;
 import dev.keelson.protocol.connector.FileSplit;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.spi.ConnectorContext;

@@ -1,9 +1,9 @@
 package dev.keelson.connectors.table.history;
 
-import dev.keelson.connectors.table.format.TableFormat;
-import dev.keelson.connectors.table.format.TableSnapshot;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.connectors.table.format.TableFormat;
+import dev.keelson.connectors.table.format.TableSnapshot;
 import dev.keelson.protocol.plan.TableVersion;
 import dev.keelson.spi.ConnectorContext;
 import dev.keelson.storage.ObjectUris;

@@ -1,12 +1,12 @@
 package dev.keelson.connectors.table.metadata;
 
-import dev.keelson.connectors.table.format.TableTarget;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.TypeKind;
 import dev.keelson.connectors.file.metadata.ColumnMapping;
+import dev.keelson.connectors.table.format.TableTarget;
 import dev.keelson.protocol.connector.FileSplit;
 import dev.keelson.protocol.plan.TableCommand;
 import dev.keelson.spi.TableCommands;

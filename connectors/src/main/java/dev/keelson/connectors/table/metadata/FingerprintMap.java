@@ -1,6 +1,7 @@
 package dev.keelson.connectors.table.metadata;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import dev.keelson.columnar.MemoryReservation;

@@ -1,15 +1,15 @@
 package dev.keelson.connectors.table.metadata;
 
-import dev.keelson.connectors.table.format.TableColumn;
-import dev.keelson.connectors.table.format.TableMetadata;
-import dev.keelson.connectors.table.format.TableSchema;
-import dev.keelson.connectors.table.format.TableTarget;
 import com.google.common.collect.Lists;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.file.metadata.TableLayout;
+import dev.keelson.connectors.table.format.TableColumn;
+import dev.keelson.connectors.table.format.TableMetadata;
+import dev.keelson.connectors.table.format.TableSchema;
+import dev.keelson.connectors.table.format.TableTarget;
 import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.spi.SinkModes;

@@ -1,8 +1,8 @@
 package dev.keelson.connectors.table.metadata;
 
-import dev.keelson.connectors.table.format.TableFile;
 import com.google.common.hash.HashCode;
 import dev.keelson.columnar.MemoryReservation;
+import dev.keelson.connectors.table.format.TableFile;
 import dev.keelson.storage.ObjectUris;
 
 /**

@@ -1,14 +1,14 @@
 package dev.keelson.connectors.table.metadata;
 
-import dev.keelson.connectors.table.format.FileCodec;
-import dev.keelson.connectors.table.format.TableFormat;
-import dev.keelson.connectors.table.format.TableSnapshot;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.file.metadata.DataFile;
 import dev.keelson.connectors.file.metadata.FileListing;
 import dev.keelson.connectors.file.metadata.FileSample;
+import dev.keelson.connectors.table.format.FileCodec;
+import dev.keelson.connectors.table.format.TableFormat;
+import dev.keelson.connectors.table.format.TableSnapshot;
 import dev.keelson.formats.RangeFilter;
 import dev.keelson.protocol.connector.FileSplit;
 import java.util.List;

@@ -1,11 +1,12 @@
 package dev.keelson.connectors.table.metadata;
 
-import dev.keelson.connectors.table.format.TableFormat;
 import static java.util.Objects.requireNonNull;
+
 import dev.keelson.columnar.Field;
 import dev.keelson.connectors.file.metadata.DataFile;
 import dev.keelson.connectors.file.metadata.FileListing;
 import dev.keelson.connectors.file.metadata.PartitionPaths;
+import dev.keelson.connectors.table.format.TableFormat;
 import dev.keelson.formats.RangeFilter;
 import dev.keelson.formats.io.ObjectLookup;
 import dev.keelson.protocol.connector.FileSplit;

@@ -1,6 +1,5 @@
 package dev.keelson.connectors.table.migration;
 
-import dev.keelson.connectors.table.read.TableFileReader;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
@@ -8,6 +7,7 @@ import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.MemoryReservation;
 import dev.keelson.connectors.encoding.Messages;
 import dev.keelson.connectors.file.metadata.DataFile;
+import dev.keelson.connectors.table.read.TableFileReader;
 import dev.keelson.protocol.connector.FileGroup;
 import dev.keelson.protocol.connector.FileSplit;
 import dev.keelson.protocol.plan.Expression;

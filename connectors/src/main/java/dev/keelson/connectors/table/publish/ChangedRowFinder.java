@@ -1,11 +1,5 @@
 package dev.keelson.connectors.table.publish;
 
-import dev.keelson.connectors.table.format.FileCodec;
-import dev.keelson.connectors.table.format.TableFile;
-import dev.keelson.connectors.table.format.TableTarget;
-import dev.keelson.connectors.table.read.RowIdSource;
-import dev.keelson.connectors.table.read.TableFileReader;
-import dev.keelson.connectors.table.write.FileEditor;
 import com.google.common.hash.HashCode;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
@@ -18,6 +12,12 @@ import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.RowHasher;
 import dev.keelson.connectors.encoding.RowKeys;
 import dev.keelson.connectors.file.metadata.ConditionFilter;
+import dev.keelson.connectors.table.format.FileCodec;
+import dev.keelson.connectors.table.format.TableFile;
+import dev.keelson.connectors.table.format.TableTarget;
+import dev.keelson.connectors.table.read.RowIdSource;
+import dev.keelson.connectors.table.read.TableFileReader;
+import dev.keelson.connectors.table.write.FileEditor;
 import dev.keelson.formats.RangeFilter;
 import dev.keelson.formats.io.ParallelRequests;
 import dev.keelson.protocol.TypeCodec;

@@ -1,5 +1,12 @@
 package dev.keelson.connectors.table.publish;
 
+import com.google.common.collect.Iterables;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.connectors.file.metadata.TableLayout;
+import dev.keelson.connectors.file.publish.StagedFiles;
+import dev.keelson.connectors.file.write.PartitionedWriter;
+import dev.keelson.connectors.publish.FencingChecks;
 import dev.keelson.connectors.table.format.FileCodec;
 import dev.keelson.connectors.table.format.TableFile;
 import dev.keelson.connectors.table.format.TableLog;
@@ -9,13 +16,6 @@ import dev.keelson.connectors.table.format.TableTarget;
 import dev.keelson.connectors.table.format.TableUpdate;
 import dev.keelson.connectors.table.metadata.LayoutResolver;
 import dev.keelson.connectors.table.write.FileWriterFactory;
-import com.google.common.collect.Iterables;
-import dev.keelson.columnar.ErrorCode;
-import dev.keelson.columnar.KeelsonException;
-import dev.keelson.connectors.file.metadata.TableLayout;
-import dev.keelson.connectors.file.publish.StagedFiles;
-import dev.keelson.connectors.file.write.PartitionedWriter;
-import dev.keelson.connectors.publish.FencingChecks;
 import dev.keelson.connectors.write.RowStagingWriter;
 import dev.keelson.protocol.connector.StagedFile;
 import dev.keelson.protocol.plan.SinkDefinition.Mode;

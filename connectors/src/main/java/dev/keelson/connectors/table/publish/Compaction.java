@@ -1,11 +1,11 @@
 package dev.keelson.connectors.table.publish;
 
+import com.google.common.collect.Lists;
 import dev.keelson.connectors.table.format.DeletionVectorWriter;
 import dev.keelson.connectors.table.format.TableFile;
 import dev.keelson.connectors.table.format.TableSnapshot;
 import dev.keelson.connectors.table.format.TableUpdate;
 import dev.keelson.connectors.table.write.FileWriterFactory;
-import com.google.common.collect.Lists;
 import dev.keelson.protocol.connector.StagedFile;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

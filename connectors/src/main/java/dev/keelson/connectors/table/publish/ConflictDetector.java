@@ -1,5 +1,8 @@
 package dev.keelson.connectors.table.publish;
 
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.connectors.file.metadata.ConditionFilter;
 import dev.keelson.connectors.table.format.CommitSummary;
 import dev.keelson.connectors.table.format.FileCodec;
 import dev.keelson.connectors.table.format.FileEntry;
@@ -10,9 +13,6 @@ import dev.keelson.connectors.table.format.TableSnapshot;
 import dev.keelson.connectors.table.format.TableTarget;
 import dev.keelson.connectors.table.metadata.FingerprintMap;
 import dev.keelson.connectors.table.metadata.LayoutResolver;
-import dev.keelson.columnar.ErrorCode;
-import dev.keelson.columnar.KeelsonException;
-import dev.keelson.connectors.file.metadata.ConditionFilter;
 import dev.keelson.formats.RangeFilter;
 import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.ReadSet;

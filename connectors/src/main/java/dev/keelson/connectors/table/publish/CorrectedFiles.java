@@ -1,5 +1,11 @@
 package dev.keelson.connectors.table.publish;
 
+import com.google.common.base.Preconditions;
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
+import com.google.common.hash.HashCode;
+import dev.keelson.columnar.MemoryReservation;
+import dev.keelson.connectors.file.publish.StagedFiles;
 import dev.keelson.connectors.table.format.FileCodec;
 import dev.keelson.connectors.table.format.FileEntry;
 import dev.keelson.connectors.table.format.LogCommit;
@@ -9,12 +15,6 @@ import dev.keelson.connectors.table.format.TableTarget;
 import dev.keelson.connectors.table.metadata.FingerprintMap;
 import dev.keelson.connectors.table.read.PositionedFile;
 import dev.keelson.connectors.table.read.TableFileReader;
-import com.google.common.base.Preconditions;
-import com.google.common.collect.Interner;
-import com.google.common.collect.Interners;
-import com.google.common.hash.HashCode;
-import dev.keelson.columnar.MemoryReservation;
-import dev.keelson.connectors.file.publish.StagedFiles;
 import dev.keelson.formats.io.ParallelRequests;
 import dev.keelson.protocol.connector.DeletionVector;
 import dev.keelson.protocol.connector.StagedFile;

@@ -1,12 +1,12 @@
 package dev.keelson.connectors.table.publish;
 
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.connectors.file.metadata.PartitionPaths;
 import dev.keelson.connectors.table.format.FileCodec;
 import dev.keelson.connectors.table.format.TableFile;
 import dev.keelson.connectors.table.format.TableTarget;
 import dev.keelson.connectors.table.read.TableFileReader;
-import dev.keelson.columnar.ErrorCode;
-import dev.keelson.columnar.KeelsonException;
-import dev.keelson.connectors.file.metadata.PartitionPaths;
 import dev.keelson.protocol.connector.FileSplit;
 import dev.keelson.protocol.connector.PartitionValue;
 import dev.keelson.protocol.connector.StagedFile;

@@ -1,12 +1,12 @@
 package dev.keelson.connectors.table.publish;
 
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.connectors.file.publish.StagedFiles;
 import dev.keelson.connectors.table.format.FileEntry;
 import dev.keelson.connectors.table.format.TableLog;
 import dev.keelson.connectors.table.format.TableTarget;
 import dev.keelson.connectors.table.metadata.ReferencedFiles;
-import dev.keelson.columnar.ErrorCode;
-import dev.keelson.columnar.KeelsonException;
-import dev.keelson.connectors.file.publish.StagedFiles;
 import dev.keelson.storage.ChunkBuffer;
 import dev.keelson.storage.ObjectStore;
 import dev.keelson.storage.ObjectUris;

@@ -1,7 +1,7 @@
 package dev.keelson.connectors.table.publish;
 
-import dev.keelson.connectors.table.format.TableTarget;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ArrayNode;
@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Lists;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.connectors.table.format.TableTarget;
 import dev.keelson.formats.io.ParallelRequests;
 import dev.keelson.storage.ObjectMetadata;
 import dev.keelson.storage.ObjectStore;

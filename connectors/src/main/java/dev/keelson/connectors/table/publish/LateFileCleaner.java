@@ -1,10 +1,10 @@
 package dev.keelson.connectors.table.publish;
 
-import dev.keelson.connectors.table.format.TableLog;
-import dev.keelson.connectors.table.format.TableTarget;
 import com.google.common.collect.Iterables;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.file.publish.StagedFiles;
+import dev.keelson.connectors.table.format.TableLog;
+import dev.keelson.connectors.table.format.TableTarget;
 import dev.keelson.formats.io.ParallelRequests;
 import dev.keelson.protocol.connector.StagedFile;
 import dev.keelson.protocol.plan.SinkDefinition;

@@ -1,7 +1,5 @@
 package dev.keelson.connectors.table.publish;
 
-import dev.keelson.connectors.table.format.TableTarget;
-import dev.keelson.connectors.table.metadata.AddedFields;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import dev.keelson.columnar.BytesColumn;
@@ -15,6 +13,8 @@ import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.RowHasher;
 import dev.keelson.connectors.encoding.RowKeys;
 import dev.keelson.connectors.file.metadata.TableLayout;
+import dev.keelson.connectors.table.format.TableTarget;
+import dev.keelson.connectors.table.metadata.AddedFields;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;

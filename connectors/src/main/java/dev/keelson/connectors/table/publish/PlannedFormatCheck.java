@@ -1,12 +1,12 @@
 package dev.keelson.connectors.table.publish;
 
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.connectors.file.publish.StagedFiles;
 import dev.keelson.connectors.table.format.TableMetadata;
 import dev.keelson.connectors.table.format.TableTarget;
 import dev.keelson.connectors.table.metadata.StoredNameHashes;
 import dev.keelson.connectors.table.write.FileWriterFactory;
-import dev.keelson.columnar.ErrorCode;
-import dev.keelson.columnar.KeelsonException;
-import dev.keelson.connectors.file.publish.StagedFiles;
 import dev.keelson.protocol.connector.StagedFile;
 import dev.keelson.protocol.connector.TableWriteFormat;
 import dev.keelson.protocol.plan.SinkDefinition.Mode;

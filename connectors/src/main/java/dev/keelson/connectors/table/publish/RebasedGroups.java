@@ -1,16 +1,17 @@
 package dev.keelson.connectors.table.publish;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Lists;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.columnar.MemoryReservation;
 import dev.keelson.connectors.table.format.DeletionVectorWriter;
 import dev.keelson.connectors.table.format.LogCommit;
 import dev.keelson.connectors.table.format.TableFile;
 import dev.keelson.connectors.table.format.TableLog;
 import dev.keelson.connectors.table.format.TableTarget;
 import dev.keelson.connectors.table.read.TableFileReader;
-import static java.util.Objects.requireNonNull;
-import com.google.common.collect.Lists;
-import dev.keelson.columnar.ErrorCode;
-import dev.keelson.columnar.KeelsonException;
-import dev.keelson.columnar.MemoryReservation;
 import dev.keelson.formats.io.ParallelRequests;
 import dev.keelson.protocol.connector.FileSplit;
 import dev.keelson.protocol.connector.StagedFile;

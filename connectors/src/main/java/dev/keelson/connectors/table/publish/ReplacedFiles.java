@@ -1,10 +1,5 @@
 package dev.keelson.connectors.table.publish;
 
-import dev.keelson.connectors.table.format.TableFile;
-import dev.keelson.connectors.table.format.TableLog;
-import dev.keelson.connectors.table.format.TableSnapshot;
-import dev.keelson.connectors.table.format.TableTarget;
-import dev.keelson.connectors.table.metadata.FingerprintMap;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import dev.keelson.columnar.Column;
@@ -15,6 +10,11 @@ import dev.keelson.columnar.RowBatch;
 import dev.keelson.connectors.encoding.RowKeys;
 import dev.keelson.connectors.file.metadata.PartitionPaths;
 import dev.keelson.connectors.file.publish.StagedFiles;
+import dev.keelson.connectors.table.format.TableFile;
+import dev.keelson.connectors.table.format.TableLog;
+import dev.keelson.connectors.table.format.TableSnapshot;
+import dev.keelson.connectors.table.format.TableTarget;
+import dev.keelson.connectors.table.metadata.FingerprintMap;
 import dev.keelson.formats.RangeFilter;
 import dev.keelson.protocol.connector.PartitionValue;
 import dev.keelson.protocol.connector.StagedFile;

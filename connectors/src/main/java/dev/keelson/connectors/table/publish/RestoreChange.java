@@ -1,5 +1,7 @@
 package dev.keelson.connectors.table.publish;
 
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.table.format.TableFile;
 import dev.keelson.connectors.table.format.TableLog;
 import dev.keelson.connectors.table.format.TableSnapshot;
@@ -7,8 +9,6 @@ import dev.keelson.connectors.table.format.TableTarget;
 import dev.keelson.connectors.table.format.TableUpdate;
 import dev.keelson.connectors.table.metadata.FingerprintMap;
 import dev.keelson.connectors.table.metadata.ReferencedFiles;
-import dev.keelson.columnar.ErrorCode;
-import dev.keelson.columnar.KeelsonException;
 import dev.keelson.formats.io.ParallelRequests;
 import dev.keelson.storage.ChunkBuffer;
 import java.util.List;

@@ -1,5 +1,10 @@
 package dev.keelson.connectors.table.publish;
 
+import com.google.common.collect.Iterables;
+import com.google.common.hash.HashCode;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.connectors.file.publish.StagedFiles;
 import dev.keelson.connectors.table.format.TableFile;
 import dev.keelson.connectors.table.format.TableLog;
 import dev.keelson.connectors.table.format.TableSnapshot;
@@ -7,11 +12,6 @@ import dev.keelson.connectors.table.format.TableTarget;
 import dev.keelson.connectors.table.format.TableUpdate;
 import dev.keelson.connectors.table.metadata.DroppedFields;
 import dev.keelson.connectors.table.metadata.FingerprintMap;
-import com.google.common.collect.Iterables;
-import com.google.common.hash.HashCode;
-import dev.keelson.columnar.ErrorCode;
-import dev.keelson.columnar.KeelsonException;
-import dev.keelson.connectors.file.publish.StagedFiles;
 import dev.keelson.protocol.connector.StagedFile;
 import dev.keelson.spi.TableCommands;
 import dev.keelson.spi.publish.SinkCommit;

@@ -1,12 +1,12 @@
 package dev.keelson.connectors.table.publish;
 
+import dev.keelson.connectors.file.write.PartitionedWriter;
 import dev.keelson.connectors.table.format.TableSnapshot;
 import dev.keelson.connectors.table.format.TableTarget;
 import dev.keelson.connectors.table.metadata.FingerprintMap;
 import dev.keelson.connectors.table.metadata.ReferencedFiles;
 import dev.keelson.connectors.table.write.ChangeDataWriter;
 import dev.keelson.connectors.table.write.FileWriterFactory;
-import dev.keelson.connectors.file.write.PartitionedWriter;
 import dev.keelson.spi.publish.FencingToken;
 import dev.keelson.storage.ChunkBuffer;
 import dev.keelson.storage.ObjectStore;

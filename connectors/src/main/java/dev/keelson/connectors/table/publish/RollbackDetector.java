@@ -1,5 +1,7 @@
 package dev.keelson.connectors.table.publish;
 
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.table.format.CommitSummary;
 import dev.keelson.connectors.table.format.FileCodec;
 import dev.keelson.connectors.table.format.LogCommit;
@@ -9,8 +11,6 @@ import dev.keelson.connectors.table.format.TableLog;
 import dev.keelson.connectors.table.format.TableTarget;
 import dev.keelson.connectors.table.format.TableUpdate;
 import dev.keelson.connectors.table.read.TableFileReader;
-import dev.keelson.columnar.ErrorCode;
-import dev.keelson.columnar.KeelsonException;
 import dev.keelson.protocol.plan.SinkDefinition.Mode;
 import dev.keelson.spi.publish.SinkCommit;
 import java.util.ArrayList;

@@ -1,10 +1,7 @@
 package dev.keelson.connectors.table.publish;
 
-import dev.keelson.connectors.table.format.TableSchema;
-import dev.keelson.connectors.table.format.TableTarget;
-import dev.keelson.connectors.table.read.TableFileReader;
-import dev.keelson.connectors.table.write.RowValidator;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.ByteWriter;
 import dev.keelson.columnar.BytesColumn;
@@ -14,6 +11,10 @@ import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.TypeKind;
 import dev.keelson.connectors.publish.RejectedRows;
+import dev.keelson.connectors.table.format.TableSchema;
+import dev.keelson.connectors.table.format.TableTarget;
+import dev.keelson.connectors.table.read.TableFileReader;
+import dev.keelson.connectors.table.write.RowValidator;
 import dev.keelson.formats.json.JsonEncoder;
 import dev.keelson.protocol.connector.FileSplit;
 import dev.keelson.protocol.connector.StagedFile;

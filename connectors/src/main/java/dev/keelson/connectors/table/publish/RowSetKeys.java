@@ -1,9 +1,10 @@
 package dev.keelson.connectors.table.publish;
 
-import dev.keelson.connectors.table.format.TableFile;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
+import dev.keelson.connectors.table.format.TableFile;
 import dev.keelson.protocol.connector.DeletionVector;
 import dev.keelson.protocol.connector.StagedFile;
 

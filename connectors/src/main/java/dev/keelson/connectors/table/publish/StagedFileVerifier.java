@@ -1,11 +1,11 @@
 package dev.keelson.connectors.table.publish;
 
-import dev.keelson.connectors.table.metadata.FingerprintMap;
 import com.google.common.base.Ticker;
 import com.google.common.collect.Iterables;
 import com.google.common.hash.HashCode;
 import dev.keelson.connectors.file.publish.StagedFiles;
 import dev.keelson.connectors.publish.CommitMarker;
+import dev.keelson.connectors.table.metadata.FingerprintMap;
 import dev.keelson.protocol.connector.StagedFile;
 import dev.keelson.spi.ConnectorContext;
 import dev.keelson.spi.publish.SinkCommit;

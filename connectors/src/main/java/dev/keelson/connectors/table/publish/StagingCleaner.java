@@ -1,15 +1,15 @@
 package dev.keelson.connectors.table.publish;
 
-import dev.keelson.connectors.table.format.TableLog;
-import dev.keelson.connectors.table.format.TableSnapshot;
-import dev.keelson.connectors.table.format.TableTarget;
-import dev.keelson.connectors.table.metadata.FingerprintMap;
 import com.google.common.collect.Iterables;
 import com.google.common.hash.HashCode;
 import com.google.protobuf.ByteString;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.file.publish.StagedFiles;
+import dev.keelson.connectors.table.format.TableLog;
+import dev.keelson.connectors.table.format.TableSnapshot;
+import dev.keelson.connectors.table.format.TableTarget;
+import dev.keelson.connectors.table.metadata.FingerprintMap;
 import dev.keelson.protocol.connector.StagedFile;
 import dev.keelson.protocol.plan.SinkDefinition.Mode;
 import dev.keelson.spi.publish.SinkCommit;

@@ -1,5 +1,7 @@
 package dev.keelson.connectors.table.publish;
 
+import com.google.common.collect.Lists;
+import dev.keelson.connectors.file.write.PartitionedWriter;
 import dev.keelson.connectors.table.format.FileCodec;
 import dev.keelson.connectors.table.format.TableFile;
 import dev.keelson.connectors.table.format.TableSnapshot;
@@ -7,8 +9,6 @@ import dev.keelson.connectors.table.format.TableTarget;
 import dev.keelson.connectors.table.format.TableUpdate;
 import dev.keelson.connectors.table.metadata.LayoutResolver;
 import dev.keelson.connectors.table.write.FileWriterFactory;
-import com.google.common.collect.Lists;
-import dev.keelson.connectors.file.write.PartitionedWriter;
 import dev.keelson.formats.io.ParallelRequests;
 import dev.keelson.protocol.connector.PartitionValue;
 import dev.keelson.protocol.plan.SinkDefinition;

@@ -1,12 +1,5 @@
 package dev.keelson.connectors.table.publish;
 
-import dev.keelson.connectors.table.format.LogWriter;
-import dev.keelson.connectors.table.format.TableChange;
-import dev.keelson.connectors.table.format.TableLog;
-import dev.keelson.connectors.table.format.TableMarkers;
-import dev.keelson.connectors.table.format.TableSnapshot;
-import dev.keelson.connectors.table.format.TableTarget;
-import dev.keelson.connectors.table.format.TableUpdate;
 import com.google.common.base.Ticker;
 import com.google.protobuf.ByteString;
 import dev.keelson.columnar.ErrorCode;
@@ -14,6 +7,13 @@ import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.file.publish.StagedFiles;
 import dev.keelson.connectors.publish.CommitMarker;
 import dev.keelson.connectors.publish.FencingChecks;
+import dev.keelson.connectors.table.format.LogWriter;
+import dev.keelson.connectors.table.format.TableChange;
+import dev.keelson.connectors.table.format.TableLog;
+import dev.keelson.connectors.table.format.TableMarkers;
+import dev.keelson.connectors.table.format.TableSnapshot;
+import dev.keelson.connectors.table.format.TableTarget;
+import dev.keelson.connectors.table.format.TableUpdate;
 import dev.keelson.protocol.plan.FieldDescriptor;
 import dev.keelson.protocol.plan.SinkDefinition.Mode;
 import dev.keelson.protocol.plan.TableCommand;

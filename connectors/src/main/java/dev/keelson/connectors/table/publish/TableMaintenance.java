@@ -1,13 +1,13 @@
 package dev.keelson.connectors.table.publish;
 
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.connectors.file.publish.StagedFiles;
 import dev.keelson.connectors.table.format.LogWriter;
 import dev.keelson.connectors.table.format.TableChange;
 import dev.keelson.connectors.table.format.TableLog;
 import dev.keelson.connectors.table.format.TableSnapshot;
 import dev.keelson.connectors.table.format.TableTarget;
 import dev.keelson.connectors.table.format.TableUpdate;
-import dev.keelson.columnar.KeelsonException;
-import dev.keelson.connectors.file.publish.StagedFiles;
 import dev.keelson.protocol.plan.SinkDefinition.Mode;
 import java.util.List;
 import java.util.Optional;

@@ -1,14 +1,7 @@
 package dev.keelson.connectors.table.publish;
 
-import dev.keelson.connectors.table.format.PartitionValueCheck;
-import dev.keelson.connectors.table.format.TableFile;
-import dev.keelson.connectors.table.format.TableSnapshot;
-import dev.keelson.connectors.table.format.TableTarget;
-import dev.keelson.connectors.table.format.TableUpdate;
-import dev.keelson.connectors.table.write.ChangeDataWriter;
-import dev.keelson.connectors.table.write.FileEditor;
-import dev.keelson.connectors.table.write.FileWriterFactory;
 import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Lists;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.Column;
@@ -18,6 +11,14 @@ import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.connectors.file.write.PartitionedWriter;
+import dev.keelson.connectors.table.format.PartitionValueCheck;
+import dev.keelson.connectors.table.format.TableFile;
+import dev.keelson.connectors.table.format.TableSnapshot;
+import dev.keelson.connectors.table.format.TableTarget;
+import dev.keelson.connectors.table.format.TableUpdate;
+import dev.keelson.connectors.table.write.ChangeDataWriter;
+import dev.keelson.connectors.table.write.FileEditor;
+import dev.keelson.connectors.table.write.FileWriterFactory;
 import dev.keelson.connectors.write.RowChanges;
 import dev.keelson.connectors.write.RowStagingWriter;
 import dev.keelson.protocol.connector.FileSplit;

@@ -1,16 +1,16 @@
 package dev.keelson.connectors.table.publish;
 
+import com.google.protobuf.ByteString;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.connectors.encoding.Messages;
+import dev.keelson.connectors.file.publish.StagedFiles;
 import dev.keelson.connectors.table.format.FileEntry;
 import dev.keelson.connectors.table.format.LogWriter;
 import dev.keelson.connectors.table.format.TableLog;
 import dev.keelson.connectors.table.format.TableMarkers;
 import dev.keelson.connectors.table.format.TableSnapshot;
 import dev.keelson.connectors.table.format.TableTarget;
-import com.google.protobuf.ByteString;
-import dev.keelson.columnar.ErrorCode;
-import dev.keelson.columnar.KeelsonException;
-import dev.keelson.connectors.encoding.Messages;
-import dev.keelson.connectors.file.publish.StagedFiles;
 import dev.keelson.protocol.connector.StagedFile;
 import dev.keelson.protocol.connector.VacuumCandidates;
 import dev.keelson.spi.publish.SinkCommit;

@@ -1,10 +1,10 @@
 package dev.keelson.connectors.table.read;
 
-import dev.keelson.connectors.table.metadata.TableFileList;
 import com.google.protobuf.ByteString;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.MemoryReservation;
 import dev.keelson.connectors.file.metadata.DataFile;
+import dev.keelson.connectors.table.metadata.TableFileList;
 import dev.keelson.formats.FileRange;
 import dev.keelson.formats.FileRead;
 import dev.keelson.formats.parquet.RowPositions;

@@ -1,12 +1,12 @@
 package dev.keelson.connectors.table.read;
 
-import dev.keelson.connectors.table.format.TableFormat;
-import dev.keelson.connectors.table.metadata.TableFileList;
 import com.google.protobuf.ByteString;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.MemoryReservation;
 import dev.keelson.connectors.file.FileTableSource;
+import dev.keelson.connectors.table.format.TableFormat;
+import dev.keelson.connectors.table.metadata.TableFileList;
 import dev.keelson.protocol.connector.FileSplit;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.spi.Split;

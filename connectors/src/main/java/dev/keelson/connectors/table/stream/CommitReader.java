@@ -1,8 +1,8 @@
 package dev.keelson.connectors.table.stream;
 
+import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.table.format.LogCommit;
 import dev.keelson.connectors.table.format.TableHistory;
-import dev.keelson.columnar.KeelsonException;
 import dev.keelson.protocol.plan.SourceVersion;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;

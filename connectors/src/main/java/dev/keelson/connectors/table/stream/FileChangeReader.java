@@ -1,13 +1,13 @@
 package dev.keelson.connectors.table.stream;
 
-import dev.keelson.connectors.table.metadata.TableFileList;
-import dev.keelson.connectors.table.read.RowIdSource;
-import dev.keelson.connectors.table.read.TableFileReader;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.MemoryReservation;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.RowBatches;
+import dev.keelson.connectors.table.metadata.TableFileList;
+import dev.keelson.connectors.table.read.RowIdSource;
+import dev.keelson.connectors.table.read.TableFileReader;
 import dev.keelson.formats.FileRange;
 import dev.keelson.protocol.connector.FileSplit;
 import dev.keelson.spi.read.SplitReader;

@@ -1,11 +1,11 @@
 package dev.keelson.connectors.table.stream;
 
-import dev.keelson.connectors.table.format.LogCommit;
-import dev.keelson.connectors.table.format.TableFile;
 import com.google.common.collect.LinkedListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
 import com.google.common.hash.HashCode;
+import dev.keelson.connectors.table.format.LogCommit;
+import dev.keelson.connectors.table.format.TableFile;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;

@@ -1,12 +1,12 @@
 package dev.keelson.connectors.table.stream;
 
+import com.google.protobuf.ByteString;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.table.format.LogCommit;
 import dev.keelson.connectors.table.format.TableFormat;
 import dev.keelson.connectors.table.format.TableLog;
 import dev.keelson.connectors.table.format.TableSnapshot;
-import com.google.protobuf.ByteString;
-import dev.keelson.columnar.ErrorCode;
-import dev.keelson.columnar.KeelsonException;
 import dev.keelson.protocol.plan.SourceVersion;
 import dev.keelson.protocol.plan.VersionRange;
 import dev.keelson.spi.ConnectorContext;

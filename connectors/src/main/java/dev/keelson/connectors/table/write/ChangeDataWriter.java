@@ -1,6 +1,5 @@
 package dev.keelson.connectors.table.write;
 
-import dev.keelson.connectors.table.format.TableFormat;
 import com.google.common.collect.Lists;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.ColumnValues;
@@ -11,6 +10,7 @@ import dev.keelson.columnar.RowBatch;
 import dev.keelson.connectors.file.metadata.ColumnMapping;
 import dev.keelson.connectors.file.metadata.TableLayout;
 import dev.keelson.connectors.file.write.PartitionedWriter;
+import dev.keelson.connectors.table.format.TableFormat;
 import dev.keelson.protocol.connector.FileSplit;
 import dev.keelson.protocol.connector.StagedFile;
 import dev.keelson.protocol.connector.TableWriteFormat;

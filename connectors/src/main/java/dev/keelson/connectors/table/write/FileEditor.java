@@ -1,13 +1,13 @@
 package dev.keelson.connectors.table.write;
 
-import dev.keelson.connectors.table.format.DeletionVectorWriter;
-import dev.keelson.connectors.table.format.TableFormat;
-import dev.keelson.connectors.table.read.PositionedFile;
-import dev.keelson.connectors.table.read.TableFileReader;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.RowBatch;
+import dev.keelson.connectors.table.format.DeletionVectorWriter;
+import dev.keelson.connectors.table.format.TableFormat;
+import dev.keelson.connectors.table.read.PositionedFile;
+import dev.keelson.connectors.table.read.TableFileReader;
 import dev.keelson.formats.io.ParallelRequests;
 import dev.keelson.protocol.connector.FileSplit;
 import dev.keelson.protocol.connector.StagedFile;

@@ -1,9 +1,9 @@
 package dev.keelson.connectors.table.write;
 
-import dev.keelson.connectors.table.format.TableTarget;
-import dev.keelson.connectors.table.read.TableFileReader;
 import dev.keelson.connectors.file.metadata.TableLayout;
 import dev.keelson.connectors.file.write.PartitionedWriter;
+import dev.keelson.connectors.table.format.TableTarget;
+import dev.keelson.connectors.table.read.TableFileReader;
 import dev.keelson.protocol.connector.TableWriteFormat;
 
 /**

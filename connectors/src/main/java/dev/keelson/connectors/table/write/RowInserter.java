@@ -1,11 +1,11 @@
 package dev.keelson.connectors.table.write;
 
-import dev.keelson.connectors.table.format.TableTarget;
-import dev.keelson.connectors.table.metadata.StoredNameHashes;
 import com.google.protobuf.ByteString;
 import dev.keelson.columnar.MemoryReservation;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.connectors.file.write.PartitionedWriter;
+import dev.keelson.connectors.table.format.TableTarget;
+import dev.keelson.connectors.table.metadata.StoredNameHashes;
 import dev.keelson.protocol.connector.StagedFile;
 import dev.keelson.protocol.plan.SinkDefinition.Mode;
 import dev.keelson.spi.RowIds;

@@ -1,8 +1,5 @@
 package dev.keelson.connectors.table.write;
 
-import dev.keelson.connectors.table.format.TableFormat;
-import dev.keelson.connectors.table.format.TableTarget;
-import dev.keelson.connectors.table.read.RowIdSource;
 import com.google.common.base.Preconditions;
 import com.google.protobuf.ByteString;
 import dev.keelson.columnar.BytesColumn;
@@ -11,6 +8,9 @@ import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.MemoryReservation;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.connectors.file.write.PartitionedWriter;
+import dev.keelson.connectors.table.format.TableFormat;
+import dev.keelson.connectors.table.format.TableTarget;
+import dev.keelson.connectors.table.read.RowIdSource;
 import dev.keelson.protocol.connector.FileSplit;
 import dev.keelson.protocol.connector.StagedFile;
 import dev.keelson.spi.RowIds;

@@ -1,9 +1,9 @@
 package dev.keelson.connectors.table.write;
 
-import dev.keelson.connectors.table.metadata.FingerprintMap;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.RowBatch;
+import dev.keelson.connectors.table.metadata.FingerprintMap;
 import dev.keelson.connectors.write.ColumnConstraints;
 import dev.keelson.execution.expression.ExpressionCompiler;
 import dev.keelson.execution.expression.Filter;

@@ -1,15 +1,16 @@
 package dev.keelson.connectors.table.publish;
 
-import dev.keelson.connectors.delta.format.DeltaFormat;
-import dev.keelson.connectors.table.format.TableTarget;
-import dev.keelson.connectors.table.write.RowInserter;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.FixedReservation;
 import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.connectors.TestTables;
+import dev.keelson.connectors.delta.format.DeltaFormat;
+import dev.keelson.connectors.table.format.TableTarget;
+import dev.keelson.connectors.table.write.RowInserter;
 import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.spi.ConnectorContext;

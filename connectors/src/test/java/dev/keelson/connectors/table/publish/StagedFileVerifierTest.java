@@ -2,6 +2,7 @@ package dev.keelson.connectors.table.publish;
 
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import com.google.common.base.Ticker;
 import com.google.protobuf.ByteString;
 import dev.keelson.protocol.connector.StagedFile;
