@@ -11,6 +11,8 @@ import dev.keelson.protocol.control.MasterMessage;
 import dev.keelson.protocol.control.Redirect;
 import dev.keelson.protocol.control.Registration;
 import dev.keelson.protocol.control.StorageIdentity;
+import dev.keelson.protocol.control.Subscription;
+import dev.keelson.protocol.control.SubscriptionStatus;
 import dev.keelson.protocol.control.WorkerMessage;
 import dev.keelson.protocol.transport.ClusterCredentials;
 import dev.keelson.protocol.transport.Connection;
@@ -187,6 +189,15 @@ final class FakeLeader implements FrameHandler<WorkerMessage>, AutoCloseable {
   }
 
   /** Checks {@code path} after each heartbeat. */
+  SubscriptionStatus.State waitForSubscription(Subscription subscription) {
+    return waitUntil(
+        () ->
+            reports.getSubscriptionsList().stream()
+                .filter(status -> status.getSubscription().equals(subscription))
+                .map(SubscriptionStatus::getState)
+                .findFirst());
+  }
+
   void waitUntilDeleted(Path path) {
     waitUntil(() -> Optional.of(path).filter(Files::notExists));
   }

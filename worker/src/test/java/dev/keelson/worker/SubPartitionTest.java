@@ -393,7 +393,7 @@ class SubPartitionTest {
     return workers;
   }
 
-  private static StageDefinition createReadStage(TestStages job, int subPartitionCount) {
+  static StageDefinition createReadStage(TestStages job, int subPartitionCount) {
     StageDefinition.Builder stage = job.createReduceStage().toBuilder();
     stage
         .getFragmentBuilder()

@@ -109,6 +109,10 @@ final class AttemptTracker {
     }
 
     ScheduledStage stage = attempt.task.stage;
+    if (!attempt.task.readsSources && stage.pushedInputs.readsStage(status.getMissingStage())) {
+      attempt.task.readsSources = true;
+      stage.job.isLineageStale = true;
+    }
     if (!attempt.hasMissedBroadcast
         && stage.broadcastProducers.contains(stage.job.findStage(status.getMissingStage()))) {
       attempt.hasMissedBroadcast = true;
@@ -185,6 +189,12 @@ final class AttemptTracker {
 
   private static void addSliceHints(ScheduledTask task, Assignment.Builder assignment) {
     for (ExchangeSlice slice : task.getDefinition().getSlicesList()) {
+      if (task.stage.pushedInputs.findOwnership(task, slice) instanceof Ownership ownership) {
+        SliceHint.Builder hint =
+            assignment.addSliceHintsBuilder().setNodeIndex(slice.getNodeIndex()).setHasRuns(true);
+        ownership.listOwners().forEach(owner -> hint.addWorkerIndexes(owner.index));
+        continue;
+      }
       ProxyRange range = task.stage.placement.findProxyRange(slice);
       if (range != null) {
         assignment.addSliceHints(

@@ -61,6 +61,7 @@ public final class BatchScheduler {
   private final OutputEvacuator outputEvacuator;
   private final OutputEvictor evictor;
   private final PrefetchPlanner prefetchPlanner;
+  private final PushPlanner pushPlanner;
   private final LineageCheckpointer checkpointer;
   private final ProgressReporter progressReporter;
 
@@ -86,11 +87,14 @@ public final class BatchScheduler {
     this.nowMillis = nowMillis;
     registrationDeadlineMillis = nowMillis + REGISTRATION_TIMEOUT_MILLIS;
     attempts = new AttemptTracker(epoch, workers, outbox);
-    lineage = new Lineage(workers, attempts, outbox);
+    SubscriptionTracker subscriptions = new SubscriptionTracker(epoch, outbox);
+    pushPlanner = new PushPlanner(workers, subscriptions, outbox);
+    lineage = new Lineage(workers, attempts, pushPlanner, outbox);
     evictor = new OutputEvictor(workers, outbox);
     FailurePolicy failurePolicy = new FailurePolicy(jobs.values(), workers, evictor, epoch);
     results = new ResultRecorder(attempts, failurePolicy, lineage, networkCosts, outbox);
-    reports = new ReportHandler(jobs, workers, attempts, results, failurePolicy, outbox);
+    reports =
+        new ReportHandler(jobs, workers, attempts, results, subscriptions, failurePolicy, outbox);
     dispatcher = new Dispatcher(workers, attempts);
     monitor = new AttemptMonitor(workers, attempts, outbox);
     stuckReaders = new StuckReaderResolver(workers, attempts, failurePolicy, outbox);
@@ -298,6 +302,7 @@ public final class BatchScheduler {
     }
     if (isMaintenanceDue) {
       jobs.values().forEach(job -> FinishedTaskLog.logProgress(job, outbox, nowMillis));
+      jobs.values().forEach(job -> pushPlanner.advanceTransfers(job, nowMillis));
       jobs.values().forEach(prefetchPlanner::advancePrefetches);
       jobs.values().forEach(job -> checkpointer.advanceCheckpoints(job, nowMillis));
       outputEvacuator.evacuateOutputs(jobs.values(), nowMillis);

@@ -138,6 +138,11 @@ final class InheritedJobs {
         .addAllLostOutputs(
             Iterables.filter(
                 report.getLostOutputsList(), attempt -> condition.test(attempt.getStage())))
+        .clearSubscriptions()
+        .addAllSubscriptions(
+            Iterables.filter(
+                report.getSubscriptionsList(),
+                status -> condition.test(status.getSubscription().getStage())))
         .clearHistograms()
         .addAllHistograms(
             Iterables.filter(

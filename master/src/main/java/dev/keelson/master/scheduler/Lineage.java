@@ -18,9 +18,11 @@ import java.util.function.Predicate;
 final class Lineage {
   private final WorkerPool workers;
   private final AttemptTracker attempts;
+  private final PushPlanner pushPlanner;
   private final Outbox outbox;
 
-  Lineage(WorkerPool workers, AttemptTracker attempts, Outbox outbox) {
+  Lineage(WorkerPool workers, AttemptTracker attempts, PushPlanner pushPlanner, Outbox outbox) {
+    this.pushPlanner = pushPlanner;
     this.workers = workers;
     this.attempts = attempts;
     this.outbox = outbox;
@@ -57,7 +59,7 @@ final class Lineage {
       if (stage.outstandingTaskCount > 0) {
         Arrays.stream(stage.tasks)
             .filter(ScheduledTask::isOutstanding)
-            .forEach(task -> demandInputs(task, demands));
+            .forEach(task -> demandInputs(task, demands, _ -> true));
       }
     }
     return task -> demands[task.stage.id].includesOutput(task);
@@ -91,6 +93,9 @@ final class Lineage {
     for (ScheduledTask task : stage.tasks) {
       task.isQueued = false;
       task.isOutputNeeded = isRetained || demand.includesOutput(task);
+    }
+    var _ = pushPlanner.updateRoutes(stage);
+    for (ScheduledTask task : stage.tasks) {
       coversAncestors &= task.canDownload();
       if (task.isOutstanding()) {
         stage.outstandingTaskCount++;
@@ -98,7 +103,7 @@ final class Lineage {
           cancelBlockedReruns(task);
         }
         if (task.needsInputs()) {
-          demandInputs(task, demands);
+          demandInputs(task, demands, slice -> stage.pushedInputs.needsMaps(task, slice));
         }
       } else if (task.isOutputAvailable()) {
         attempts.cancelProducers(task);
@@ -118,11 +123,15 @@ final class Lineage {
         .forEach(attempts::cancelAttempt);
   }
 
-  private static void demandInputs(ScheduledTask task, Demand[] demands) {
+  private static void demandInputs(
+      ScheduledTask task, Demand[] demands, Predicate<ExchangeSlice> needsMaps) {
     for (ScheduledStage producer : task.stage.getRequiredBroadcastProducers()) {
       demands[producer.id].coversAllOutputs = true;
     }
     for (ExchangeSlice slice : task.getDefinition().getSlicesList()) {
+      if (!needsMaps.test(slice)) {
+        continue;
+      }
       ScheduledStage producer = task.stage.getProducer(slice);
       if (slice.getMapEnd() - slice.getMapStart() == producer.tasks.length) {
         demands[producer.id].coversAllOutputs = true;
@@ -144,6 +153,7 @@ final class Lineage {
     }
     stage.outstandingTaskCount = 0;
     stage.outputs.releaseOutputs();
+    stage.pushedExchanges.values().forEach(PushedExchange::forgetOwnerships);
     stage.involvedWorkers.stream().forEach(index -> outbox.releaseStage(index, stage.key));
     stage.involvedWorkers.clear();
     stage.definitionRecipients.clear();

@@ -76,7 +76,8 @@ final class Outbox {
     stage.getProducers().forEach(producer -> sendUnknownSources(producer, worker));
   }
 
-  private void sendUnknownSources(ScheduledStage producer, ScheduledWorker worker) {
+  /** Tells {@code worker} where the outputs of {@code producer} are, unless it knows. */
+  void sendUnknownSources(ScheduledStage producer, ScheduledWorker worker) {
     if (!producer.sourceRecipients.get(worker.index)) {
       producer.sourceRecipients.set(worker.index);
       sendSources(producer, worker, producer.outputs.createSources().build());

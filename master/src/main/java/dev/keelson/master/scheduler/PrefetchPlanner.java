@@ -217,6 +217,7 @@ final class PrefetchPlanner {
         .filter(
             slice -> slice.getMapEnd() - slice.getMapStart() > AttemptTracker.MAX_HINTED_MAP_COUNT)
         .filter(slice -> task.stage.inputs.getSubPartitionCount(slice.getNodeIndex()) == 0)
+        .filter(slice -> !task.stage.pushedInputs.usesOwners(task, slice))
         .toList();
   }
 

@@ -36,6 +36,7 @@ final class RangePrefetchPlanner {
   void advancePrefetch(ScheduledStage stage) {
     Set<Integer> nodes = stage.inputs.getShuffleNodes();
     if (nodes.size() != 1
+        || stage.job.options.pushesShuffles()
         || !stage.inputs.hasOnlyShuffles()
         || stage.inputs.getSubPartitionCount(nodes.iterator().next()) == 0) {
       return;

@@ -33,6 +33,10 @@ final class ReadyTasks {
     return queues.keySet().stream().anyMatch(queue -> queue.reason == AttemptReason.FIRST_RUN);
   }
 
+  boolean hasFirstRuns(ScheduledStage stage) {
+    return queues.containsKey(new TaskQueue(stage, AttemptReason.FIRST_RUN));
+  }
+
   /** Returns a copy of the queues that have tasks, in dispatch order. */
   List<TaskQueue> listQueues() {
     return new ArrayList<>(queues.keySet());
@@ -42,8 +46,12 @@ final class ReadyTasks {
     if (task.isQueued || !task.needsAttempt() || task.stage.job.delayedTasks.contains(task)) {
       return;
     }
-    task.isQueued = true;
     boolean isDownload = task.canDownload();
+    if (!isDownload && task.stage.pushedInputs.awaitsOwners(task)) {
+      // The end of the transfer adds it again.
+      return;
+    }
+    task.isQueued = true;
     ScheduledTask input = isDownload ? null : task.findUnavailableInput();
     if (input != null) {
       watchersByInput.computeIfAbsent(input, _ -> new ArrayList<>(1)).add(task);
@@ -93,13 +101,18 @@ final class ReadyTasks {
   }
 
   /**
-   * Returns a usable worker that has prefetched the input, or holds the largest output that only
-   * few tasks read.
+   * Returns a usable worker that has prefetched the input, holds the largest output that only few
+   * tasks read, or owns the task's partition.
    */
   private static @Nullable ScheduledWorker findInputHolder(ScheduledTask task) {
     if (task.prefetchWorker != null && task.prefetchWorker.canRunTasks()) {
       return task.prefetchWorker;
     }
+    ScheduledWorker holder = findForwardedInputHolder(task);
+    return holder != null ? holder : task.stage.pushedInputs.findOwner(task);
+  }
+
+  static @Nullable ScheduledWorker findForwardedInputHolder(ScheduledTask task) {
     for (ScheduledTask input : task.listForwardedInputs()) {
       OutputCopy copy = input.findReachableCopy();
       if (copy != null && copy.worker().canRunTasks()) {

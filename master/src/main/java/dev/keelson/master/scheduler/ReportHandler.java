@@ -8,6 +8,8 @@ import dev.keelson.protocol.control.AttemptResult;
 import dev.keelson.protocol.control.AttemptStatus;
 import dev.keelson.protocol.control.BatchReport;
 import dev.keelson.protocol.control.PartitionHistogram;
+import dev.keelson.protocol.control.StageKey;
+import dev.keelson.protocol.control.SubscriptionStatus;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -22,6 +24,7 @@ final class ReportHandler {
   private final WorkerPool workers;
   private final AttemptTracker attempts;
   private final ResultRecorder results;
+  private final SubscriptionTracker subscriptions;
   private final FailurePolicy failurePolicy;
   private final Outbox outbox;
 
@@ -30,8 +33,10 @@ final class ReportHandler {
       WorkerPool workers,
       AttemptTracker attempts,
       ResultRecorder results,
+      SubscriptionTracker subscriptions,
       FailurePolicy failurePolicy,
       Outbox outbox) {
+    this.subscriptions = subscriptions;
     this.jobs = jobs;
     this.workers = workers;
     this.attempts = attempts;
@@ -172,6 +177,15 @@ final class ReportHandler {
       if (attempt != null) {
         attempts.removeAttempt(attempt);
         failurePolicy.recordFailure(attempt, failure.getFailure(), nowMillis);
+      }
+    }
+    for (SubscriptionStatus status : report.getSubscriptionsList()) {
+      StageKey key = status.getSubscription().getStage();
+      ScheduledJob job = jobs.get(key.getJobId());
+      if (job != null && job.findStage(key) instanceof ScheduledStage stage) {
+        subscriptions.applyStatus(stage, worker, status, isRegistration, nowMillis);
+      } else if (job != null) {
+        outbox.releaseStage(worker.index, key);
       }
     }
     for (AttemptId id : report.getLostOutputsList()) {

@@ -28,6 +28,9 @@ final class ScheduledStage {
   final boolean hasScans;
   final StageStatistics statistics;
   final StageInputs inputs;
+  final PushedInputs pushedInputs;
+  // The exchanges that may get owners, by the index of their exchange-write node.
+  final Map<Integer, PushedExchange> pushedExchanges = new LinkedHashMap<>();
   final StagePlacement placement = new StagePlacement(this);
   final List<Integer> producerIds;
   private final long estimatedRowCount;
@@ -134,6 +137,12 @@ final class ScheduledStage {
     this.inputs = new StageInputs(this);
     this.missingSinkResultCount = hasSinks && !isDiscarded() ? tasks.length : 0;
     this.outputs = new OutputTracker(this);
+    this.pushedInputs = new PushedInputs(this);
+    for (int index = 0; index < nodes.size() && job.options.pushesShuffles(); index++) {
+      if (nodes.get(index).getExchangeWrite().getPartitionCount() > 1) {
+        pushedExchanges.put(index, new PushedExchange(this, index));
+      }
+    }
   }
 
   /** Returns whether a later plan step has restarted the job. */

@@ -41,6 +41,8 @@ final class ScheduledTask {
   int formerRegistrationNumber;
   // The worker that has been told to prefetch the input of the next attempt.
   @Nullable ScheduledWorker prefetchWorker;
+  // Whether an attempt has failed to read runs, so that the next ones need the sources.
+  boolean readsSources;
   // Where durable storage has the output.
   @Nullable StoredOutput storedOutput;
   boolean isUploadCorrupt;
@@ -211,7 +213,7 @@ final class ScheduledTask {
     for (ExchangeSlice slice : getDefinition().getSlicesList()) {
       ScheduledTask input =
           stage.getProducer(slice).findAwaitedOutput(slice.getMapStart(), slice.getMapEnd());
-      if (input != null) {
+      if (input != null && stage.pushedInputs.findOwnership(this, slice) == null) {
         return input;
       }
     }

@@ -11,12 +11,14 @@ import java.util.Map;
  * @param minRecomputationSeconds the least time that the whole cluster would need to recompute a
  *     stage for the stage to get a lineage checkpoint
  */
-record SchedulingOptions(int weight, boolean allowsCheckpoints, double minRecomputationSeconds) {
+record SchedulingOptions(
+    int weight, boolean allowsCheckpoints, double minRecomputationSeconds, boolean pushesShuffles) {
 
   static SchedulingOptions parseOptions(Map<String, String> options) {
     return new SchedulingOptions(
         CommonOptions.WEIGHT.getValue(options),
         BatchOptions.LINEAGE_CHECKPOINT_MODE.getValue(options) != LineageCheckpointMode.OFF,
-        BatchOptions.MIN_RECOMPUTATION_SECONDS.getValue(options));
+        BatchOptions.MIN_RECOMPUTATION_SECONDS.getValue(options),
+        BatchOptions.SHUFFLE_STRATEGY.getValue(options) == BatchOptions.ShuffleStrategy.PUSH);
   }
 }

@@ -76,7 +76,7 @@ final class StageInputs {
     return getSubPartitioning(nodeIndex).getSubPartitionCount();
   }
 
-  private SubPartitioning getSubPartitioning(int nodeIndex) {
+  SubPartitioning getSubPartitioning(int nodeIndex) {
     return stage
         .definition
         .getFragment()

@@ -47,7 +47,7 @@ final class StagePlacement {
     }
     int readerCount = Math.min(workers.size(), stage.tasks.length);
     // A scan needs the bandwidth of all workers, and a stored output is best read where it is.
-    if (stage.inputs.hasOnlyShuffles()) {
+    if (stage.inputs.hasOnlyShuffles() && !stage.pushedInputs.hasOwners()) {
       double slotsPerWorker =
           workers.stream().mapToInt(ScheduledWorker::getSlotCount).average().orElse(1);
       int bestCount = chooseWorkerCount(readerCount, slotsPerWorker, costs);

@@ -184,6 +184,10 @@ final class StageStatistics {
     return getExchange(exchange.getNodeIndex()).byteCount;
   }
 
+  long getRowCount(ExchangeId exchange) {
+    return getExchange(exchange.getNodeIndex()).rowCount;
+  }
+
   int getPartitionCount(ExchangeId exchange) {
     return getExchange(exchange.getNodeIndex()).partitionCount;
   }

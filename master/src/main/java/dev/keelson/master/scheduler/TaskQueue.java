@@ -94,6 +94,11 @@ final class TaskQueue {
       task = unplacedTasks.removeFirst();
     } else if (!ranges.isEmpty()) {
       task = ranges.removeTask(worker);
+    } else if (allowsRemoteInput && !localTasks.isEmpty() && stage.pushedInputs.hasOwners()) {
+      if (reason == AttemptReason.FIRST_RUN && stage.pushedInputs.isFetching(worker)) {
+        return null;
+      }
+      task = pollLocalTask(findBusiestHolder(), false);
     } else if (allowsRemoteInput && !localTasks.isEmpty()) {
       task =
           stage.prefetchedMapCount > 0
@@ -108,13 +113,19 @@ final class TaskQueue {
 
   /** Takes many ranges of one worker, because the sources split each further partition again. */
   private ScheduledTask takePrefetchedRanges(ScheduledWorker worker) {
-    ScheduledWorker holder =
-        Collections.max(localTasks.keySet(), Comparator.comparingInt(this::countLocalTasks));
+    ScheduledWorker holder = findBusiestHolder();
     for (int count = Math.ceilDiv(countLocalTasks(holder), 2); count > 0; count--) {
       ScheduledTask task = pollLocalTask(holder, false);
       ranges.addTask(task, stage.inputs.findSharedPartition(task).orElse(-1));
     }
     return ranges.removeTask(worker);
+  }
+
+  private ScheduledWorker findBusiestHolder() {
+    return Collections.max(
+        localTasks.keySet(),
+        Comparator.comparingDouble(
+            holder -> (double) countLocalTasks(holder) / holder.getSlotCount()));
   }
 
   private ScheduledTask pollLocalTask(ScheduledWorker holder, boolean isForHolder) {

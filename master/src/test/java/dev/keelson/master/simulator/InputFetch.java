@@ -44,6 +44,21 @@ final class InputFetch {
     }
   }
 
+  /** Takes all maps of {@code runs}, unless this input has one of them. */
+  void takeRuns(InputFetch runs) {
+    int start = runs.mapStart - mapStart;
+    int end = runs.mapEnd - mapStart;
+    if (start >= 0 && runs.mapEnd <= mapEnd && fetchedMaps.get(start, end).isEmpty()) {
+      fetchedMaps.set(start, end);
+      missingCount -= end - start;
+      valueSum += runs.valueSum;
+    }
+  }
+
+  int getMissingCount() {
+    return missingCount;
+  }
+
   List<Integer> listMissingMaps() {
     return IntStream.range(mapStart, mapEnd)
         .filter(map -> !fetchedMaps.get(map - mapStart))

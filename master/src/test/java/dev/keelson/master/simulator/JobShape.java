@@ -1,6 +1,7 @@
 package dev.keelson.master.simulator;
 
 import dev.keelson.protocol.plan.ExchangeReadNode;
+import dev.keelson.protocol.plan.ExchangeWriteNode;
 import dev.keelson.protocol.plan.Fragment;
 import dev.keelson.protocol.plan.Stage;
 import dev.keelson.protocol.plan.Task;
@@ -41,6 +42,8 @@ final class JobShape {
   // If above 0, the earlier stages stand for a recursion, and the others are planned only when the
   // job restarts.
   int restartStageId;
+  // Whether an exchange that is read in ranges has its reader's partition count and a hash column.
+  boolean hasHashedRanges;
 
   /** Returns the id of the new stage, whose tasks each take {@code taskMillis}. */
   int addStage(int taskCount, long taskMillis, long outputBytes, Input... inputs) {
@@ -177,7 +180,8 @@ final class JobShape {
       if (input.edge() == Edge.RANGES) {
         read.getSubPartitioningBuilder()
             .setPartitionCount(Math.ceilDiv(shape.taskCount(), RANGES_PER_PARTITION))
-            .setSubPartitionCount(RANGES_PER_PARTITION);
+            .setSubPartitionCount(RANGES_PER_PARTITION)
+            .addAllHashColumns(hasHashedRanges ? List.of(0) : List.of());
       }
       read.setIsBroadcast(input.edge() == Edge.BROADCAST)
           .getExchangeBuilder()
@@ -186,7 +190,7 @@ final class JobShape {
     }
     boolean hasReader = findLastReader(stageId) >= 0;
     if (hasReader) {
-      fragment.addNodesBuilder().getExchangeWriteBuilder().setPartitionCount(2_000);
+      fragment.addNodesBuilder().setExchangeWrite(createWrite(stageId));
     }
     if (!hasReader || sinkStageIds.contains(stageId)) {
       fragment.addNodesBuilder().getSinkBuilder().setSinkIndex(stageId);
@@ -203,6 +207,20 @@ final class JobShape {
                 .mapToObj(index -> createTask(shape, index))
                 .toList())
         .build();
+  }
+
+  private ExchangeWriteNode.Builder createWrite(int stageId) {
+    for (StageShape reader : stages) {
+      if (hasHashedRanges && reader.inputs().contains(ranges(stageId))) {
+        return ExchangeWriteNode.newBuilder()
+            .setPartitionCount(Math.ceilDiv(reader.taskCount(), RANGES_PER_PARTITION))
+            .addHashColumns(0);
+      }
+    }
+    boolean isStored =
+        hasHashedRanges
+            && stages.get(findLastReader(stageId)).inputs().equals(List.of(forward(stageId)));
+    return ExchangeWriteNode.newBuilder().setPartitionCount(isStored ? 1 : 2_000);
   }
 
   private Task createTask(StageShape shape, int taskIndex) {

@@ -21,10 +21,13 @@ import dev.keelson.protocol.control.InputStage;
 import dev.keelson.protocol.control.MasterMessage;
 import dev.keelson.protocol.control.Prefetch;
 import dev.keelson.protocol.control.Registration;
+import dev.keelson.protocol.control.SliceHint;
 import dev.keelson.protocol.control.StageDefinition;
 import dev.keelson.protocol.control.StageKey;
 import dev.keelson.protocol.control.WorkerDescriptor;
 import dev.keelson.protocol.control.WorkerMessage;
+import dev.keelson.protocol.plan.ExchangeReadNode;
+import dev.keelson.protocol.plan.ExchangeSlice;
 import dev.keelson.protocol.plan.Failure;
 import dev.keelson.protocol.plan.PlanNode;
 import java.util.ArrayList;
@@ -45,6 +48,7 @@ final class SimulatedWorker extends SimulatedProcess {
   private static final long TASK_TIMEOUT_MILLIS = 60_000;
   private static final long STORAGE_ERROR_MILLIS = 20;
   private static final long PROBE_MILLIS = 1_000;
+  private static final long HASHED_ROW_BYTES = 14;
 
   private static final class Run {
     final Assignment assignment;
@@ -78,6 +82,7 @@ final class SimulatedWorker extends SimulatedProcess {
   final SimulatedHost host;
   final SimulatedStreamWorker streamTasks;
   final SimulatedPublishers publishers = new SimulatedPublishers(this);
+  final SimulatedOwner owner = new SimulatedOwner(this);
   private final Map<AttemptId, Run> runs = new LinkedHashMap<>();
   private final Map<StageKey, StageDefinition> stages = new HashMap<>();
   private final Map<StageKey, List<Integer>> sources = new HashMap<>();
@@ -159,6 +164,7 @@ final class SimulatedWorker extends SimulatedProcess {
     runs.keySet().removeIf(id -> id.getStage().getJobId().equals(jobId));
     host.outputs.keySet().removeIf(stage -> stage.getJobId().equals(jobId));
     host.sinkResults.keySet().removeIf(id -> id.getStage().getJobId().equals(jobId));
+    owner.removeStages(stage -> stage.getJobId().equals(jobId));
     startRuns();
   }
 
@@ -252,7 +258,9 @@ final class SimulatedWorker extends SimulatedProcess {
       stages.remove(stage);
       sources.remove(stage);
       broadcasts.remove(stage);
+      owner.removeStages(stage::equals);
     }
+    owner.applyCommand(command);
     if (command.getSourcesCount() > 0) {
       runs.values().stream().filter(Run::isBlocked).toList().forEach(this::fetchInputs);
     }
@@ -276,6 +284,7 @@ final class SimulatedWorker extends SimulatedProcess {
     publishers.closePublishers();
     BatchReport.Builder state = BatchReport.newBuilder().setSlowUpload(lastUpload);
     runs.values().forEach(run -> state.addStatuses(run.status));
+    state.addAllSubscriptions(owner.listStatuses());
     Map<AttemptId, AttemptResult> results = new LinkedHashMap<>(host.sinkResults);
     host.outputs.values().stream()
         .flatMap(List::stream)
@@ -329,6 +338,7 @@ final class SimulatedWorker extends SimulatedProcess {
       }
     }
     current.sendMessage(current.leader, () -> current.leader.recordHeartbeat(heartbeat.build()));
+    owner.retryFetches(HEARTBEAT_INTERVAL_MILLIS);
     for (Run run : List.copyOf(runs.values())) {
       if (run.status.getUnreachableWorkerIndexesCount() > 0 || !run.hasInputs()) {
         fetchInputs(run);
@@ -380,7 +390,41 @@ final class SimulatedWorker extends SimulatedProcess {
           boolean isBroadcast = mapEnd == Integer.MAX_VALUE;
           run.inputs.add(isBroadcast ? broadcasts.computeIfAbsent(fetch.stage, _ -> fetch) : fetch);
         });
+    // The inputs end with the slices.
+    List<ExchangeSlice> slices = assignment.getTask().getSlicesList();
+    for (int index = 0; index < slices.size(); index++) {
+      readRuns(run, slices.get(index), run.inputs.get(run.inputs.size() - slices.size() + index));
+    }
     fetchInputs(run);
+  }
+
+  private void readRuns(Run run, ExchangeSlice slice, InputFetch input) {
+    ExchangeReadNode node =
+        run.stage.getFragment().getNodes(slice.getNodeIndex()).getExchangeRead();
+    for (SliceHint hint : run.assignment.getSliceHintsList()) {
+      if (hint.getNodeIndex() == slice.getNodeIndex() && hint.getHasRuns()) {
+        List<SimulatedHost> owners = listReachableHosts(hint.getWorkerIndexesList());
+        owners.forEach(other -> other.worker.owner.readRuns(node, slice, input));
+        if (input.isComplete() && owners.equals(List.of(host))) {
+          cluster.metrics.localRunReadCount++;
+        } else if (input.isComplete()) {
+          cluster.metrics.remoteRunReadCount++;
+        }
+      }
+    }
+  }
+
+  List<SimulatedHost> listReachableSources(StageKey stage) {
+    return listReachableHosts(sources.getOrDefault(stage, List.of()));
+  }
+
+  private List<SimulatedHost> listReachableHosts(List<Integer> workerIndexes) {
+    return connection == null
+        ? List.of()
+        : workerIndexes.stream()
+            .map(connection.leader::getHost)
+            .filter(other -> other.canServe(host, cluster.events.getNowMillis()))
+            .toList();
   }
 
   private void fetchInputs(Run run) {
@@ -561,8 +605,12 @@ final class SimulatedWorker extends SimulatedProcess {
     for (int index = 0; index < nodes.size(); index++) {
       if (nodes.get(index).hasExchangeWrite()) {
         long byteCount = getJob(run).getOutputBytes(id.getStage().getStageId());
+        boolean isHashed = nodes.get(index).getExchangeWrite().getHashColumnsCount() > 0;
         result.addExchanges(
-            ExchangeSize.newBuilder().setNodeIndex(index).setRowCount(1).setByteCount(byteCount));
+            ExchangeSize.newBuilder()
+                .setNodeIndex(index)
+                .setRowCount(isHashed ? byteCount / HASHED_ROW_BYTES : 1)
+                .setByteCount(byteCount));
       } else if (nodes.get(index).hasSink() && result.getHasRunSinks()) {
         getJob(run).addOutput(result, value);
       }
@@ -639,7 +687,7 @@ final class SimulatedWorker extends SimulatedProcess {
             .addFailures(AttemptFailure.newBuilder().setAttempt(id).setFailure(failure)));
   }
 
-  private void sendReport(BatchReport.Builder report) {
+  void sendReport(BatchReport.Builder report) {
     sendMessage(WorkerMessage.newBuilder().setBatchReport(report));
   }
 

@@ -20,6 +20,10 @@ final class SimulationMetrics {
   int rejectedAppendCount;
   long assignmentCount;
   int usedPrefetchCount;
+  int subscriptionCount;
+  // The slices that tasks got from owners: from their own worker alone, and also from others.
+  int localRunReadCount;
+  int remoteRunReadCount;
   // Real time inside the state machines. It never influences the simulation.
   long leaderNanos;
 
@@ -35,6 +39,7 @@ final class SimulationMetrics {
     leaderMessageCount++;
     commandBytes += command.getSerializedSize();
     taskEventCount += command.getAssignmentsCount();
+    subscriptionCount += command.getSubscriptionsCount();
     assignmentCount += command.getAssignmentsCount();
   }
 

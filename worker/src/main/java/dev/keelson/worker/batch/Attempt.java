@@ -91,6 +91,13 @@ final class Attempt {
     return null;
   }
 
+  /** Returns the workers whose runs have the slice of a node, or none if the sources have it. */
+  List<String> listOwners(int nodeIndex) {
+    return findHint(nodeIndex) instanceof SliceHint hint && hint.getHasRuns()
+        ? hintedSources.getOrDefault(nodeIndex, List.of())
+        : List.of();
+  }
+
   AttemptStatus createActiveStatus() {
     return AttemptStatus.newBuilder().setAttempt(getId()).setKind(assignment.getKind()).build();
   }

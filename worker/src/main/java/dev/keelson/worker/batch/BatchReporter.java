@@ -9,6 +9,7 @@ import dev.keelson.protocol.control.AttemptResult;
 import dev.keelson.protocol.control.AttemptStatus;
 import dev.keelson.protocol.control.BatchReport;
 import dev.keelson.protocol.control.PartitionHistogram;
+import dev.keelson.protocol.control.SubscriptionStatus;
 import dev.keelson.protocol.plan.Failure;
 import dev.keelson.protocol.transport.Transport;
 import dev.keelson.worker.runtime.EventLoop;
@@ -85,6 +86,10 @@ final class BatchReporter {
 
   void reportLostOutput(AttemptId attempt) {
     pendingReport.addLostOutputs(attempt);
+  }
+
+  void reportSubscription(SubscriptionStatus status) {
+    pendingReport.addSubscriptions(status);
   }
 
   void reportHistograms(List<PartitionHistogram> histograms) {

@@ -27,6 +27,7 @@ import dev.keelson.worker.shuffle.PartitionSplitter;
 import dev.keelson.worker.shuffle.ShuffleFetcher;
 import dev.keelson.worker.shuffle.ShuffleProxy;
 import dev.keelson.worker.shuffle.ShuffleServer;
+import dev.keelson.worker.shuffle.push.OwnedPartitions;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -64,6 +65,7 @@ public final class BatchRuntime implements AutoCloseable {
   private final ShuffleFetcher fetcher;
   private final BroadcastCache broadcasts;
   private final ShuffleProxy proxy;
+  private final OwnedPartitions ownedPartitions;
   private final ShuffleServer server;
   private final InputPrefetcher prefetcher;
   private final PrefetchedInputs prefetchedInputs;
@@ -114,9 +116,22 @@ public final class BatchRuntime implements AutoCloseable {
             this::handleInputChange);
     broadcasts = new BroadcastCache(services, fetcher);
     proxy = new ShuffleProxy(services.eventLoop(), fetcher);
-    server = new ShuffleServer(outputs, splitter, broadcasts, proxy);
+    ownedPartitions =
+        new OwnedPartitions(
+            services,
+            fetcher,
+            slotCount,
+            budget,
+            deletionLoop,
+            sharesCore,
+            status -> {
+              reporter.reportSubscription(status);
+              scheduleDispatch();
+            });
+    server = new ShuffleServer(outputs, splitter, broadcasts, proxy, ownedPartitions::readRuns);
     prefetchedInputs = new PrefetchedInputs(fetcher);
-    prefetcher = new InputPrefetcher(fetcher, broadcasts, prefetchedInputs, slotCount);
+    prefetcher =
+        new InputPrefetcher(fetcher, broadcasts, prefetchedInputs, ownedPartitions, slotCount);
     threads = new TaskThreads(services.eventLoop(), sharesCore);
     slots = new SlotPool(slotCount, this::startRun);
     diskMonitor =
@@ -134,7 +149,10 @@ public final class BatchRuntime implements AutoCloseable {
   }
 
   private long getDiskBytes() {
-    return outputs.getStoredBytes() + broadcasts.getFileBytes() + splitter.getFileBytes();
+    return outputs.getStoredBytes()
+        + broadcasts.getFileBytes()
+        + splitter.getFileBytes()
+        + ownedPartitions.getFileBytes();
   }
 
   public ConnectionAcceptor getShuffleAcceptor() {
@@ -146,7 +164,9 @@ public final class BatchRuntime implements AutoCloseable {
     diskMonitor.requestReport();
     stages.values().forEach(stage -> stage.setExpectsCompletion(false));
     prefetchedInputs.removeStages(_ -> true);
-    return reporter.createState(attempts.values(), outputs.listResults());
+    return reporter.createState(attempts.values(), outputs.listResults()).toBuilder()
+        .addAllSubscriptions(ownedPartitions.listStatuses())
+        .build();
   }
 
   public boolean hasWork() {
@@ -192,9 +212,10 @@ public final class BatchRuntime implements AutoCloseable {
         fetcher.getRequestCount());
     page.addGauge(
         "keelson_worker_disk_bytes",
-        "Task outputs, broadcasts and split partitions on the local disk",
+        "Task outputs, broadcasts, split partitions and runs on the local disk",
         getDiskBytes());
     splitter.addMetrics(page);
+    ownedPartitions.addMetrics(page);
   }
 
   public void handleCommand(BatchCommand command) {
@@ -225,6 +246,7 @@ public final class BatchRuntime implements AutoCloseable {
         prefetchedInputs.startPrefetch(stage, prefetch);
       }
     }
+    ownedPartitions.handleCommand(command);
     if (command.getBroadcastEvictionsCount() > 0) {
       evictBroadcasts(command.getBroadcastEvictionsList());
     }
@@ -269,6 +291,7 @@ public final class BatchRuntime implements AutoCloseable {
     broadcasts.removeStages(condition);
     proxy.removeStages(condition);
     splitter.removeStages(condition);
+    ownedPartitions.removeStages(condition);
     stages.forEach(
         (key, stage) -> {
           if (condition.test(key)) {
@@ -346,6 +369,7 @@ public final class BatchRuntime implements AutoCloseable {
         failure.getMessage());
     if (failure.getCode().equals(ErrorCode.LOCAL_DISK_FAILURE.name())) {
       prefetchedInputs.deleteFiles();
+      ownedPartitions.failSubscriptions("a task could not write to the disk");
     }
     reporter.reportFailure(attempt.getId(), failure);
     removeAttempt(attempt);
@@ -420,6 +444,7 @@ public final class BatchRuntime implements AutoCloseable {
     }
     slots.assignSlots(queue, System.nanoTime());
     splitter.setActiveJobs(slots.getJobIds());
+    ownedPartitions.setActiveJobs(slots.getJobIds());
     services.memoryManager().setJobWeights(slots.getMemoryWeights());
     if (!isTimeSliceScheduled && slots.isContended()) {
       isTimeSliceScheduled = true;
@@ -576,6 +601,7 @@ public final class BatchRuntime implements AutoCloseable {
     proxy.removeStages(_ -> true);
     prefetchedInputs.removeStages(_ -> true);
     splitter.close();
+    ownedPartitions.close();
     localReadLoop.close();
     deletionLoop.close();
     outputs.close();

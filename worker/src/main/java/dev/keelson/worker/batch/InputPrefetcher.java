@@ -8,6 +8,7 @@ import dev.keelson.worker.shuffle.BroadcastCache;
 import dev.keelson.worker.shuffle.ExchangeInput;
 import dev.keelson.worker.shuffle.OutputCopier;
 import dev.keelson.worker.shuffle.ShuffleFetcher;
+import dev.keelson.worker.shuffle.push.OwnedPartitions;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -36,13 +37,16 @@ final class InputPrefetcher {
   private final ShuffleFetcher fetcher;
   private final BroadcastCache broadcasts;
   private final PrefetchedInputs prefetchedInputs;
+  private final OwnedPartitions ownedPartitions;
   private final int slotCount;
 
   InputPrefetcher(
       ShuffleFetcher fetcher,
       BroadcastCache broadcasts,
       PrefetchedInputs prefetchedInputs,
+      OwnedPartitions ownedPartitions,
       int slotCount) {
+    this.ownedPartitions = ownedPartitions;
     this.prefetchedInputs = prefetchedInputs;
     this.fetcher = fetcher;
     this.broadcasts = broadcasts;
@@ -51,8 +55,11 @@ final class InputPrefetcher {
 
   /** Sets the size estimate of a new attempt. */
   void estimateInputs(Attempt attempt) {
-    for (SliceRead read : attempt.sliceReads.values()) {
-      long remoteBytes = fetcher.estimateRemoteBytes(read);
+    for (Map.Entry<Integer, SliceRead> read : attempt.sliceReads.entrySet()) {
+      if (ownedPartitions.isOnlyOwner(attempt.listOwners(read.getKey()))) {
+        continue;
+      }
+      long remoteBytes = fetcher.estimateRemoteBytes(read.getValue());
       if (remoteBytes < 0) {
         long leaderEstimate = attempt.assignment.getEstimatedInputBytes();
         attempt.estimatedRemoteBytes = leaderEstimate > 0 ? leaderEstimate : -1;
@@ -142,6 +149,7 @@ final class InputPrefetcher {
       remainingBytes -= estimateBytes(attempt, Objects.requireNonNull(attempt.stage));
       if (read == null
           || read.hasSubPartitioning()
+          || !attempt.listOwners(nodeIndex).isEmpty()
           || remainingBytes < 0
           || read.getPartitionStart() != firstRead.getPartitionStart() + count
           || read.getPartitionEnd() != read.getPartitionStart() + 1
@@ -200,7 +208,14 @@ final class InputPrefetcher {
       attempt.ownedInputs.put(nodeIndex, prefetchedInput);
       return;
     }
-    List<String> hintedSources = attempt.hintedSources.getOrDefault(nodeIndex, List.of());
+    List<String> ownerIds = attempt.listOwners(nodeIndex);
+    if (!ownerIds.isEmpty() && attempt.runCount == 0) {
+      attempt.ownedInputs.put(nodeIndex, ownedPartitions.openInput(read, ownerIds));
+      return;
+    }
+    // After a run that found invalid input, the sources replace the runs.
+    List<String> hintedSources =
+        ownerIds.isEmpty() ? attempt.hintedSources.getOrDefault(nodeIndex, List.of()) : List.of();
     // A rerun asks for the bytes, so that it does not depend on a file that may vanish again.
     SliceRead ownedRead =
         requestVerification(attempt, read).toBuilder()

@@ -5,7 +5,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 
 /** Consecutive bytes of shuffle data. A chunk may start or end inside a block. */
-sealed interface Chunk {
+public sealed interface Chunk {
   long length();
 
   Chunk slice(long offset, long sliceLength);

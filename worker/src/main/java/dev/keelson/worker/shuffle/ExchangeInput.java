@@ -128,12 +128,19 @@ public final class ExchangeInput {
     return (isUnsplit ? unsplitData : data).takeMissingMaps(answer, missingMaps);
   }
 
-  int getMapCount() {
+  public int getMapCount() {
     return data.getMapCount() + unsplitData.getMapCount();
   }
 
+  /** Returns the groups of a complete input whose maps are in {@code maps}, and clears those. */
+  public SliceData takeGroups(BitSet maps) {
+    SliceData result = new SliceData();
+    var _ = result.takeMissingMaps(data, maps);
+    return result;
+  }
+
   /** Runs {@code listener} after each change of the state. */
-  void addStateListener(Runnable listener) {
+  public void addStateListener(Runnable listener) {
     stateListeners.add(listener);
   }
 

@@ -80,6 +80,10 @@ public final class MapOutput {
     isApproved = true;
   }
 
+  boolean isApproved() {
+    return isApproved;
+  }
+
   boolean isServable(SliceRead read) {
     return isApproved && (read.getIncludesCopies() || result.getKind() == Assignment.Kind.COMPUTE);
   }

@@ -6,7 +6,7 @@ import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 
 /** Limits one thread's recovery work to a quarter of its time while another job has tasks. */
-final class RecoveryThrottle {
+public final class RecoveryThrottle {
   private static final int PAUSE_FACTOR = 3;
 
   /** A shorter pause would mostly consist of the timer's delay. */
@@ -20,7 +20,8 @@ final class RecoveryThrottle {
   private final LongConsumer pauseAction;
   private long workStartNanos;
 
-  RecoveryThrottle(BooleanSupplier isContended, LongSupplier nanoClock, LongConsumer pauseAction) {
+  public RecoveryThrottle(
+      BooleanSupplier isContended, LongSupplier nanoClock, LongConsumer pauseAction) {
     this.isContended = isContended;
     this.nanoClock = nanoClock;
     this.pauseAction = pauseAction;
@@ -28,7 +29,7 @@ final class RecoveryThrottle {
   }
 
   /** Pauses in proportion to the time since the last pause, which includes waits for the disk. */
-  void pauseIfDue() {
+  public void pauseIfDue() {
     long workNanos = nanoClock.getAsLong() - workStartNanos;
     if (workNanos >= MIN_WORK_NANOS) {
       if (isContended.getAsBoolean()) {

@@ -1,13 +1,13 @@
 package dev.keelson.worker.shuffle;
 
 /** Data whose temporary files exist until its reader calls {@link #releaseData}, exactly once. */
-record RetainedData(SliceData data, Runnable releaseAction) {
+public record RetainedData(SliceData data, Runnable releaseAction) {
   /** Wraps data that needs no release. */
-  RetainedData(SliceData data) {
+  public RetainedData(SliceData data) {
     this(data, () -> {});
   }
 
-  void releaseData() {
+  public void releaseData() {
     releaseAction.run();
   }
 }

@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
  * keeps a bounded number of them. Its creator owns the first reference; releasing the last one
  * deletes it.
  */
-final class SharedFile {
+public final class SharedFile {
   private static final Logger logger = LoggerFactory.getLogger(SharedFile.class);
   private static final int MAX_OPEN_FILE_COUNT = 2048;
 
@@ -31,11 +31,11 @@ final class SharedFile {
   private volatile @Nullable FileChannel channel;
   private volatile boolean isClosed;
 
-  SharedFile(Path path) {
+  public SharedFile(Path path) {
     this.path = path;
   }
 
-  Path getPath() {
+  public Path getPath() {
     return path;
   }
 
@@ -95,7 +95,7 @@ final class SharedFile {
     return referenceCount.getAndUpdate(count -> count == 0 ? 0 : count + 1) > 0;
   }
 
-  void releaseFile() {
+  public void releaseFile() {
     if (referenceCount.decrementAndGet() == 0) {
       closeFile();
       LocalDisk.deleteFile(path);

@@ -201,6 +201,37 @@ public final class ShuffleFetcher {
     return openInput(slice, new FetchPlan(List.of(), null), availableMemoryBytes, range);
   }
 
+  /**
+   * As {@link #openInput}, but first takes {@code localRuns}, and asks the other {@code ownerIds}
+   * once for their runs.
+   */
+  public ExchangeInput openInputFromRuns(
+      SliceRead slice, RetainedData localRuns, List<String> ownerIds) {
+    ExchangeInput input = createInput(slice, new FetchPlan(List.of(), null), availableMemoryBytes);
+    input.proxyRole = ProxyRole.READER;
+    addLocalSplit(input, localRuns);
+    sendReads(input, new FetchPlan.Round(ownerIds, slice.toBuilder().setReadsRuns(true).build()));
+    advanceInput(input);
+    return input;
+  }
+
+  /** Asks {@code sourceId} once. The input is then complete with the maps of the answer, if any. */
+  public ExchangeInput openSingleRead(SliceRead slice, String sourceId) {
+    if (sourceId.equals(services.workerId())) {
+      return openProxyInput(slice, List.of());
+    }
+    ExchangeInput input = createInput(slice, new FetchPlan(List.of(), null), availableMemoryBytes);
+    input.proxyRole = ProxyRole.PROXY;
+    sendRead(input, sourceId, slice);
+    advanceInput(input);
+    return input;
+  }
+
+  /** Returns the workers that hold outputs of {@code stage}. */
+  public List<String> listSources(StageKey stage) {
+    return getSourceList(stage).workerIds();
+  }
+
   /** Fetches the maps of {@code slice} that {@code sourceIds} provide at once. */
   ExchangeInput openProxyInput(SliceRead slice, List<String> sourceIds) {
     ExchangeInput input = createInput(slice, new FetchPlan(List.of(), null), availableMemoryBytes);

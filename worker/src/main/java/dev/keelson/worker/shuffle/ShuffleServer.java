@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -44,6 +45,7 @@ public final class ShuffleServer implements ConnectionAcceptor {
   private final PartitionSplitter splitter;
   private final BroadcastCache broadcasts;
   private final ShuffleProxy proxy;
+  private final Function<SliceRead, RetainedData> runReader;
   private final BackgroundBudget backgroundBudget = new BackgroundBudget(BACKGROUND_BUDGET_BYTES);
   private final AtomicLong servedBytes = new AtomicLong();
   private final UnsentFrames unsentFrames = new UnsentFrames();
@@ -52,7 +54,9 @@ public final class ShuffleServer implements ConnectionAcceptor {
       OutputStore outputs,
       PartitionSplitter splitter,
       BroadcastCache broadcasts,
-      ShuffleProxy proxy) {
+      ShuffleProxy proxy,
+      Function<SliceRead, RetainedData> runReader) {
+    this.runReader = runReader;
     this.splitter = splitter;
     this.proxy = proxy;
     this.outputs = outputs;
@@ -117,6 +121,8 @@ public final class ShuffleServer implements ConnectionAcceptor {
           addResponseLater(read, proxy.answerRead(read));
         } else if (read.getRelaySourceIdsCount() > 0) {
           addResponseLater(read, broadcasts.relayBroadcast(read));
+        } else if (read.getReadsRuns()) {
+          addResponse(new PendingResponse(read, runReader.apply(read)));
         } else if (outputs.needsSplit(read)) {
           awaitSplit(read);
         } else {

@@ -38,7 +38,7 @@ public final class SliceData {
   private long rowCount;
 
   /** Returns the groups of all {@code parts}, which have different maps. */
-  static SliceData concatenate(List<SliceData> parts) {
+  public static SliceData concatenate(List<SliceData> parts) {
     SliceData result = new SliceData();
     BitSet maps = new BitSet();
     for (SliceData part : parts) {
@@ -67,19 +67,19 @@ public final class SliceData {
     return duplicateRows == null ? output : duplicateRows.createFilter(output);
   }
 
-  int getMapCount() {
+  public int getMapCount() {
     return mapCount;
   }
 
-  long getByteCount() {
+  public long getByteCount() {
     return byteCount;
   }
 
-  long getRowCount() {
+  public long getRowCount() {
     return rowCount;
   }
 
-  List<Chunk> getChunks() {
+  public List<Chunk> getChunks() {
     return chunks;
   }
 
@@ -88,7 +88,7 @@ public final class SliceData {
     return byteCount == groups.getByteStart(groups.getRangeCount());
   }
 
-  void addChunk(Chunk chunk) {
+  public void addChunk(Chunk chunk) {
     if (chunk.length() == 0) {
       return;
     }
@@ -104,12 +104,12 @@ public final class SliceData {
     }
   }
 
-  void addRows(long count) {
+  public void addRows(long count) {
     rowCount += count;
   }
 
   /** Assigns the chunks and rows since the previous partition to the group's next partition. */
-  void finishPartition() {
+  public void finishPartition() {
     partitions.addEnd(byteCount, rowCount);
   }
 
@@ -127,7 +127,7 @@ public final class SliceData {
   }
 
   /** Assigns the chunks and rows since the previous group to the maps {@code maps[start..end)}. */
-  void finishGroup(int[] maps, int start, int end) {
+  public void finishGroup(int[] maps, int start, int end) {
     addMaps(maps, start, end);
     addGroup(byteCount);
   }
@@ -295,7 +295,7 @@ public final class SliceData {
   }
 
   /** Returns the chunks and rows of one partition of divided data, without their groups. */
-  SliceData selectRows(int partition) {
+  public SliceData selectRows(int partition) {
     SliceData result = new SliceData();
     appendPartitions(partition, partition + 1, result, _ -> {});
     return result;

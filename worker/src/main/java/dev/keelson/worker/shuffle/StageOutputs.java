@@ -5,10 +5,12 @@ import dev.keelson.protocol.shuffle.SliceRead;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +41,8 @@ final class StageOutputs {
 
   // A map may have several outputs, which are interchangeable.
   private final NavigableMap<Integer, List<MapOutput>> outputsByMap = new TreeMap<>();
+  // The maps in the order in which their first output was approved.
+  private final Set<Integer> approvedMaps = new LinkedHashSet<>();
   private final Map<SelectionKey, OutputSelection> selections = new HashMap<>();
 
   Stream<MapOutput> streamOutputs() {
@@ -47,6 +51,9 @@ final class StageOutputs {
 
   void addOutput(MapOutput output) {
     outputsByMap.computeIfAbsent(output.getMapIndex(), _ -> new ArrayList<>(1)).add(output);
+    if (output.isApproved()) {
+      approvedMaps.add(output.getMapIndex());
+    }
     selections.clear();
   }
 
@@ -54,6 +61,7 @@ final class StageOutputs {
     MapOutput output = findOutput(attempt);
     if (output != null) {
       output.markApproved();
+      approvedMaps.add(output.getMapIndex());
       selections.clear();
     }
   }
@@ -68,6 +76,9 @@ final class StageOutputs {
   }
 
   OutputSelection selectOutputs(SliceRead read) {
+    if (read.getMaxMapCount() > 0) {
+      return selectNextOutputs(read);
+    }
     if (selections.size() >= MAX_CACHED_SELECTION_COUNT) {
       selections.clear();
     }
@@ -79,6 +90,21 @@ final class StageOutputs {
             read.getMapIndexesList(),
             read.getIncludesCopies());
     return selections.computeIfAbsent(key, _ -> createSelection(read));
+  }
+
+  private OutputSelection selectNextOutputs(SliceRead read) {
+    List<MapOutput> selected =
+        approvedMaps.stream()
+            .filter(map -> map >= read.getMapStart() && map < read.getMapEnd())
+            .flatMap(
+                map ->
+                    outputsByMap.getOrDefault(map, List.of()).stream()
+                        .filter(output -> output.isServable(read))
+                        .limit(1))
+            .skip(read.getSkippedMapCount())
+            .limit(read.getMaxMapCount())
+            .toList();
+    return new OutputSelection(selected, read.getNodeIndex());
   }
 
   private OutputSelection createSelection(SliceRead read) {

@@ -12,7 +12,7 @@ import dev.keelson.protocol.shuffle.SliceRead;
 import java.util.stream.IntStream;
 
 /** Assigns the rows of the partition of one read to its sub-partitions. Not thread-safe. */
-final class SubPartitioner {
+public final class SubPartitioner {
   private final int[] hashColumns;
   private final int totalCount;
   private final int subPartitionCount;
@@ -20,7 +20,7 @@ final class SubPartitioner {
   private long[] hashes = {};
   private int[] indexes = {};
 
-  SubPartitioner(SliceRead read) {
+  public SubPartitioner(SliceRead read) {
     SubPartitioning partitioning = read.getSubPartitioning();
     this.hashColumns = ColumnIndexes.toArray(partitioning.getHashColumnsList());
     this.subPartitionCount = partitioning.getSubPartitionCount();
@@ -30,8 +30,9 @@ final class SubPartitioner {
 
   /** Returns whether {@code read} needs a split of each output that is not ordered for it. */
   static boolean needsSplit(SliceRead read) {
-    return read.getSubPartitioning().getSubPartitionCount()
-        > read.getSubPartitioning().getStoredSubPartitionCount();
+    return !read.getReadsRuns()
+        && read.getSubPartitioning().getSubPartitionCount()
+            > read.getSubPartitioning().getStoredSubPartitionCount();
   }
 
   /** Returns the first sub-partition of the partition that contains the range of {@code read}. */
@@ -66,7 +67,7 @@ final class SubPartitioner {
   }
 
   /** As {@link #computeIndexes(RowBatch)}, for a batch of only the hash columns. */
-  int[] computeKeyIndexes(RowBatch keys) {
+  public int[] computeKeyIndexes(RowBatch keys) {
     return computeIndexes(keys, IntStream.range(0, hashColumns.length).toArray());
   }
 

@@ -1,0 +1,317 @@
+package dev.keelson.master.scheduler;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import dev.keelson.master.scheduler.PushedInput.Route;
+import dev.keelson.planner.ClusterShape;
+import dev.keelson.planner.stage.SubPartitionForecast;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which partitions of a shuffle get owners, and when. A shuffle that exceeds the workers'
+ * memory gets them while its maps run. Any other partition that tasks read in ranges gets them when
+ * those tasks need it, which includes a recovery. See journal/push-shuffle.md.
+ *
+ * <p>Invariant: runs are only a copy. If a transfer fails or is overdue, the tasks read the
+ * sources, and the rules for lost maps and broken paths apply to them as to any task.
+ */
+final class PushPlanner {
+  /** Sizes are extrapolated from at least this many finished maps per slot, or from a quarter. */
+  private static final int MIN_SAMPLED_MAPS_PER_SLOT = 2;
+
+  private static final double MAX_SAMPLED_SHARE = 0.25;
+
+  // With no other work left, a transfer is overdue after this time, plus a multiple of the longest
+  // one that has finished.
+  private static final long MIN_OVERDUE_MILLIS = 5_000;
+  private static final int OVERDUE_FACTOR = 2;
+  // The limit instead of that while none has finished. An owner itself reports a stalled transfer.
+  private static final long MAX_TRANSFER_MILLIS = 600_000;
+
+  private final WorkerPool workers;
+  private final SubscriptionTracker subscriptions;
+  private final OwnerChooser ownerChooser;
+  private final Outbox outbox;
+
+  PushPlanner(WorkerPool workers, SubscriptionTracker subscriptions, Outbox outbox) {
+    this.workers = workers;
+    this.subscriptions = subscriptions;
+    this.ownerChooser = new OwnerChooser(workers);
+    this.outbox = outbox;
+  }
+
+  /** Runs the periodic decisions. The lineage of {@code job} must be up to date. */
+  void advanceTransfers(ScheduledJob job, long nowMillis) {
+    for (ScheduledStage stage : job.stages) {
+      for (PushedExchange exchange : stage.pushedExchanges.values()) {
+        if (stage.mayBeNeeded) {
+          advanceExchange(exchange, nowMillis);
+        }
+      }
+      if (stage.outstandingTaskCount > 0 && !stage.pushedInputs.getInputs().isEmpty()) {
+        stage.pushedInputs.hasQueuedTasks = job.readyTasks.hasFirstRuns(stage);
+        job.isLineageStale |= updateRoutes(stage);
+      }
+    }
+  }
+
+  private void advanceExchange(PushedExchange exchange, long nowMillis) {
+    boolean isRetained = exchange.producer.job.isRetained(exchange.producer);
+    if (exchange.ownershipsById.isEmpty() && !(isRetained && exceedsMemory(exchange))) {
+      return;
+    }
+    exchange.releaseBrokenOwnerships(outbox);
+    List<PushedInput> readers = exchange.listReaders();
+    if (!readers.isEmpty() || !isRetained) {
+      releaseUnneededRuns(exchange, readers);
+    } else if (exceedsMemory(exchange)) {
+      subscribeEarly(exchange);
+    }
+    exchange.listOwnerships().forEach(ownership -> checkDeadline(exchange, ownership, nowMillis));
+    exchange.refreshFetchingOwners();
+    subscriptions.announceProgress(exchange);
+  }
+
+  /** Returns whether the sources would otherwise read the shuffle back from their disks. */
+  private boolean exceedsMemory(PushedExchange exchange) {
+    return hasSizeEstimate(exchange)
+        && hasEnoughPartitions(exchange)
+        && exchange.estimateBytes()
+            >= workers.getUsableWorkers().stream()
+                .mapToLong(worker -> worker.status.descriptor().getTaskMemoryBytes())
+                .sum();
+  }
+
+  private boolean hasSizeEstimate(PushedExchange exchange) {
+    ScheduledStage producer = exchange.producer;
+    return producer.outputs.countUnavailableOutputs() == 0
+        || producer.statistics.getFinishedTaskCount()
+            >= Math.min(
+                MIN_SAMPLED_MAPS_PER_SLOT * workers.getSlotCount(),
+                MAX_SAMPLED_SHARE * producer.tasks.length);
+  }
+
+  /** With fewer partitions than workers, most rows would cross the network twice. */
+  private boolean hasEnoughPartitions(PushedExchange exchange) {
+    return workers.getSlotCount() > 0
+        && exchange.write.getPartitionCount() >= workers.getUsableWorkers().size();
+  }
+
+  private void subscribeEarly(PushedExchange exchange) {
+    List<Integer> partitions =
+        IntStream.range(0, exchange.write.getPartitionCount())
+            .filter(partition -> exchange.getOwnerships(partition).isEmpty())
+            .filter(partition -> !exchange.earlyFailures.get(partition))
+            .boxed()
+            .toList();
+    if (!partitions.isEmpty()) {
+      // Two shuffles that wait for their readers may be joined.
+      List<PushedExchange> siblings =
+          exchange.producer.job.stages.stream()
+              .flatMap(stage -> stage.pushedExchanges.values().stream())
+              .filter(other -> !other.ownershipsById.isEmpty() && other.listReaders().isEmpty())
+              .toList();
+      var _ =
+          subscribePartitions(
+              exchange,
+              partitions,
+              forecastSubPartitionCount(exchange),
+              exchange.producer.isFinished(),
+              partition -> findSiblingOwner(exchange, siblings, partition));
+    }
+  }
+
+  private int forecastSubPartitionCount(PushedExchange exchange) {
+    if (exchange.write.getHashColumnsCount() == 0) {
+      return 1;
+    }
+    long memoryBytesPerSlot =
+        workers.getUsableWorkers().stream()
+            .mapToLong(
+                worker ->
+                    worker.status.descriptor().getTaskMemoryBytes()
+                        / Math.max(1, worker.getSlotCount()))
+            .min()
+            .orElseThrow();
+    return SubPartitionForecast.forecastCount(
+        new ClusterShape(
+            workers.getUsableWorkers().size(), workers.getSlotCount(), memoryBytesPerSlot),
+        exchange.write.getPartitionCount(),
+        (double) exchange.estimateRows(),
+        (double) exchange.estimateBytes());
+  }
+
+  /** Returns whether the partitions have got owners. */
+  private boolean subscribePartitions(
+      PushedExchange exchange,
+      List<Integer> partitions,
+      int subPartitionCount,
+      boolean isRecovery,
+      IntFunction<@Nullable ScheduledWorker> preferredOwners) {
+    SortedMap<Integer, List<ScheduledWorker>> owners =
+        ownerChooser.chooseOwners(
+            partitions,
+            exchange.estimateBytes() / exchange.write.getPartitionCount(),
+            preferredOwners);
+    subscriptions.startSubscriptions(exchange, owners, subPartitionCount, isRecovery);
+    return !owners.isEmpty();
+  }
+
+  private static @Nullable ScheduledWorker findSiblingOwner(
+      PushedExchange exchange, List<PushedExchange> siblings, int partition) {
+    return siblings.stream()
+        .filter(other -> other.write.getPartitionCount() == exchange.write.getPartitionCount())
+        .flatMap(other -> other.getOwnerships(partition).stream())
+        .filter(ownership -> ownership.isReachable() && ownership.getShards().size() == 1)
+        .map(ownership -> ownership.listOwners().getFirst())
+        .findFirst()
+        .orElse(null);
+  }
+
+  private void releaseUnneededRuns(PushedExchange exchange, List<PushedInput> readers) {
+    for (Ownership ownership : exchange.listOwnerships()) {
+      for (int partition : ownership.partitions.stream().toArray()) {
+        if (readers.stream().noneMatch(reader -> needsRuns(reader, ownership, partition))) {
+          exchange.releasePartition(ownership, partition, outbox);
+        }
+      }
+    }
+  }
+
+  private static boolean needsRuns(PushedInput reader, Ownership ownership, int partition) {
+    return reader.isFineEnough(ownership)
+        && (ownership.isComplete() || reader.findUsableOwnership(partition) == null)
+        && reader.tasksByPartition.get(partition).stream().anyMatch(ScheduledTask::isOutstanding);
+  }
+
+  private static void checkDeadline(PushedExchange exchange, Ownership ownership, long nowMillis) {
+    if (exchange.producer.outputs.countUnavailableOutputs() > 0 || !ownership.isReachable()) {
+      ownership.transferStartMillis = Attempt.NEVER;
+    } else if (ownership.transferStartMillis == Attempt.NEVER) {
+      ownership.transferStartMillis = nowMillis;
+    } else if (!ownership.isComplete() && exchange.producer.job.readyTasks.isEmpty()) {
+      long timeoutMillis =
+          exchange.longestTransferMillis == Attempt.NEVER
+              ? MAX_TRANSFER_MILLIS
+              : MIN_OVERDUE_MILLIS + OVERDUE_FACTOR * exchange.longestTransferMillis;
+      ownership.isOverdue |= nowMillis - ownership.transferStartMillis > timeoutMillis;
+    }
+  }
+
+  /**
+   * Decides where the tasks of {@code stage} that need an attempt get their partitions, and starts
+   * the missing transfers.
+   *
+   * @return whether the decision for a partition has changed
+   */
+  boolean updateRoutes(ScheduledStage stage) {
+    boolean hasChanged = false;
+    for (PushedInput input : stage.pushedInputs.getInputs()) {
+      Map<Integer, Route> routes = computeRoutes(input);
+      hasChanged |= !input.routesByPartition.entrySet().containsAll(routes.entrySet());
+      input.routesByPartition.clear();
+      input.routesByPartition.putAll(routes);
+    }
+    return hasChanged;
+  }
+
+  private Map<Integer, Route> computeRoutes(PushedInput input) {
+    PushedExchange exchange = input.exchange;
+    exchange.releaseBrokenOwnerships(outbox);
+    Map<Integer, Route> routes = new HashMap<>();
+    if (input.subPartitionCount == 0 && exchange.ownershipsById.isEmpty()) {
+      // The tasks of a formerly pushed exchange may have waited so far.
+      input.routesByPartition.keySet().stream()
+          .filter(partition -> !listWaitingTasks(input, partition).isEmpty())
+          .forEach(partition -> routes.put(partition, Route.SOURCES));
+      return routes;
+    }
+    List<Integer> unownedPartitions = new ArrayList<>();
+    boolean isRecovery = true;
+    for (int partition : input.tasksByPartition.keySet()) {
+      List<ScheduledTask> tasks =
+          input.findUsableOwnership(partition) == null
+              ? listWaitingTasks(input, partition)
+              : List.of();
+      if (tasks.isEmpty()) {
+        continue;
+      }
+      Route route = findRoute(input, partition, tasks);
+      routes.put(partition, route == null ? Route.OWNERS : route);
+      if (route == null) {
+        unownedPartitions.add(partition);
+        isRecovery &=
+            tasks.stream().anyMatch(task -> task.getAttemptReason() != AttemptReason.FIRST_RUN);
+      }
+    }
+    if (!unownedPartitions.isEmpty()
+        && hasSizeEstimate(exchange)
+        && !subscribePartitions(
+            exchange,
+            unownedPartitions,
+            input.subPartitionCount,
+            isRecovery,
+            partition -> findInputHolder(input, partition))) {
+      unownedPartitions.forEach(partition -> routes.put(partition, Route.SOURCES));
+    }
+    return routes;
+  }
+
+  private static List<ScheduledTask> listWaitingTasks(PushedInput input, int partition) {
+    return input.tasksByPartition.get(partition).stream()
+        .filter(task -> task.needsAttempt() && !task.canDownload() && !task.readsSources)
+        .toList();
+  }
+
+  /** Returns the route of a partition without usable runs, or null if it needs new owners. */
+  private @Nullable Route findRoute(PushedInput input, int partition, List<ScheduledTask> tasks) {
+    boolean hasSuspectOwner = false;
+    for (Ownership ownership : input.exchange.getOwnerships(partition)) {
+      if (input.isFineEnough(ownership) && ownership.isReachable()) {
+        return ownership.isOverdue ? Route.SOURCES : Route.OWNERS;
+      }
+      hasSuspectOwner |= !ownership.listOwners().stream().allMatch(ScheduledWorker::isAlive);
+    }
+    if (input.routesByPartition.get(partition) == Route.SOURCES) {
+      return Route.SOURCES;
+    }
+    // A replacement needs the suspect workers' maps again, and they may return meanwhile.
+    if (input.stage.pushedInputs.hasQueuedTasks
+        && (hasSuspectOwner
+            || tasks.stream().allMatch(task -> task.getAttemptReason() == AttemptReason.BACKUP))) {
+      return Route.DEFERRED;
+    }
+    // An owner fetches the whole partition, whereas the sources can select a few ranges.
+    boolean isWorthOwning =
+        input.subPartitionCount > 0
+            && hasEnoughPartitions(input.exchange)
+            && !input.exchange.lateFailures.get(partition)
+            && 2 * tasks.size() >= input.tasksByPartition.get(partition).size();
+    return isWorthOwning ? null : Route.SOURCES;
+  }
+
+  /** Returns the worker with the stored rows or the runs that the partition is joined with. */
+  private static @Nullable ScheduledWorker findInputHolder(PushedInput input, int partition) {
+    Multiset<ScheduledWorker> holders = HashMultiset.create();
+    for (ScheduledTask task : input.tasksByPartition.get(partition)) {
+      if (ReadyTasks.findForwardedInputHolder(task) instanceof ScheduledWorker holder) {
+        holders.add(holder);
+      }
+    }
+    List<PushedExchange> siblings =
+        input.stage.pushedInputs.getInputs().stream().map(other -> other.exchange).toList();
+    return holders.elementSet().stream()
+        .max(
+            Comparator.<ScheduledWorker>comparingInt(holders::count)
+                .thenComparingInt(worker -> worker.index))
+        .orElseGet(() -> findSiblingOwner(input.exchange, siblings, partition));
+  }
+}

@@ -1,0 +1,133 @@
+package dev.keelson.master.scheduler;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import dev.keelson.protocol.control.RunRelease;
+import dev.keelson.protocol.plan.ExchangeId;
+import dev.keelson.protocol.plan.ExchangeWriteNode;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The owners of the partitions of one exchange, in memory proportional to the partitions. A
+ * partition has several ownerships only while an earlier one is unreachable or too coarse.
+ */
+final class PushedExchange {
+  final ScheduledStage producer;
+  final ExchangeId id;
+  final ExchangeWriteNode write;
+  final Map<Long, Ownership> ownershipsById = new LinkedHashMap<>();
+  private final ListMultimap<Integer, Ownership> ownershipsByPartition = ArrayListMultimap.create();
+  // The partitions whose subscription has failed before, and after, a reader was planned.
+  final BitSet earlyFailures = new BitSet();
+  final BitSet lateFailures = new BitSet();
+  // The indexes of the owners whose transfer tasks wait for.
+  private final BitSet fetchingOwners = new BitSet();
+  // The longest finished transfer since the latest subscription.
+  long longestTransferMillis = Attempt.NEVER;
+  // What the owners were last told, or -1 if one of them has yet to be told.
+  int announcedMapCount = -1;
+
+  PushedExchange(ScheduledStage producer, int nodeIndex) {
+    this.producer = producer;
+    this.id = ExchangeId.newBuilder().setStageId(producer.id).setNodeIndex(nodeIndex).build();
+    this.write = producer.definition.getFragment().getNodes(nodeIndex).getExchangeWrite();
+  }
+
+  List<Ownership> getOwnerships(int partition) {
+    return ownershipsByPartition.containsKey(partition)
+        ? ownershipsByPartition.get(partition)
+        : List.of();
+  }
+
+  List<Ownership> listOwnerships() {
+    return List.copyOf(ownershipsById.values());
+  }
+
+  void addOwnership(Ownership ownership) {
+    ownershipsById.put(ownership.subscription.getId(), ownership);
+    ownership.partitions.stream()
+        .forEach(partition -> ownershipsByPartition.put(partition, ownership));
+  }
+
+  /** Has the owners delete the runs of {@code partition}. */
+  void releasePartition(Ownership ownership, int partition, Outbox outbox) {
+    for (Ownership.Shard shard : ownership.getShards()) {
+      if (shard.isRegistered()) {
+        outbox
+            .getWorkerCommand(shard.owner())
+            .addRunReleases(
+                RunRelease.newBuilder()
+                    .setStage(producer.key)
+                    .setSubscriptionId(ownership.subscription.getId())
+                    .setPartition(partition));
+      }
+    }
+    ownership.partitions.clear(partition);
+    ownershipsByPartition.remove(partition, ownership);
+    if (ownership.partitions.isEmpty()) {
+      ownershipsById.remove(ownership.subscription.getId());
+    }
+  }
+
+  void releaseOwnership(Ownership ownership, Outbox outbox) {
+    for (int partition : ownership.partitions.stream().toArray()) {
+      releasePartition(ownership, partition, outbox);
+    }
+  }
+
+  /** Releases the other shards of each ownership that has lost one. */
+  void releaseBrokenOwnerships(Outbox outbox) {
+    listOwnerships().stream()
+        .filter(ownership -> !ownership.isIntact())
+        .forEach(ownership -> releaseOwnership(ownership, outbox));
+  }
+
+  /** Forgets the runs of a stage whose release deletes them. */
+  void forgetOwnerships() {
+    ownershipsById.clear();
+    ownershipsByPartition.clear();
+    fetchingOwners.clear();
+  }
+
+  boolean isFetching(ScheduledWorker worker) {
+    return fetchingOwners.get(worker.index);
+  }
+
+  void refreshFetchingOwners() {
+    fetchingOwners.clear();
+    for (Ownership ownership : ownershipsById.values()) {
+      ownership.getShards().stream()
+          .filter(shard -> !shard.isComplete() && !ownership.isOverdue)
+          .forEach(shard -> fetchingOwners.set(shard.owner().index));
+    }
+  }
+
+  /** Returns the planned readers of this exchange. */
+  List<PushedInput> listReaders() {
+    List<PushedInput> readers = new ArrayList<>();
+    for (ScheduledStage stage : producer.job.stages) {
+      stage.pushedInputs.getInputs().stream()
+          .filter(input -> input.exchange.equals(this))
+          .forEach(readers::add);
+    }
+    return readers;
+  }
+
+  /** Extrapolates the size of the exchange from the finished maps. */
+  long estimateBytes() {
+    return extrapolateSize(producer.statistics.getByteCount(id));
+  }
+
+  long estimateRows() {
+    return extrapolateSize(producer.statistics.getRowCount(id));
+  }
+
+  private long extrapolateSize(long finishedSize) {
+    int finishedCount = Math.max(1, producer.statistics.getFinishedTaskCount());
+    return (long) ((double) finishedSize / finishedCount * producer.tasks.length);
+  }
+}

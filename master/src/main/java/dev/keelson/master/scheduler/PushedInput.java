@@ -1,0 +1,76 @@
+package dev.keelson.master.scheduler;
+
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.MultimapBuilder;
+import dev.keelson.protocol.plan.ExchangeSlice;
+import dev.keelson.protocol.plan.SubPartitioning;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** An exchange-read node whose tasks can read the runs of a {@link PushedExchange}. */
+final class PushedInput {
+  /** What the tasks of a partition without usable runs do. {@link PushPlanner} decides it. */
+  enum Route {
+    /** They read the sources. */
+    SOURCES,
+    /** They wait until the owners have the partition. */
+    OWNERS,
+    /** They wait for a suspect worker, and their maps are not recomputed meanwhile. */
+    DEFERRED
+  }
+
+  final ScheduledStage stage;
+  final PushedExchange exchange;
+  // 0 if the tasks read whole partitions.
+  final int subPartitionCount;
+  // The tasks that read all maps of one partition.
+  final ListMultimap<Integer, ScheduledTask> tasksByPartition =
+      MultimapBuilder.treeKeys().arrayListValues().build();
+  // Only for the partitions whose tasks need an attempt and have no usable runs.
+  final Map<Integer, Route> routesByPartition = new HashMap<>();
+  private final boolean hasWrittenKeys;
+
+  PushedInput(ScheduledStage stage, int nodeIndex, PushedExchange exchange) {
+    this.stage = stage;
+    this.exchange = exchange;
+    SubPartitioning partitioning = stage.inputs.getSubPartitioning(nodeIndex);
+    this.subPartitionCount = partitioning.getSubPartitionCount();
+    this.hasWrittenKeys =
+        subPartitionCount == 0
+            || (partitioning.getPartitionCount() == exchange.write.getPartitionCount()
+                && partitioning.getHashColumnsList().equals(exchange.write.getHashColumnsList()));
+    for (ScheduledTask task : stage.tasks) {
+      for (ExchangeSlice slice : task.getDefinition().getSlicesList()) {
+        if (slice.getNodeIndex() == nodeIndex && canReadRuns(slice)) {
+          tasksByPartition.put(getPartition(slice), task);
+        }
+      }
+    }
+  }
+
+  /** Runs merge all maps, so the tasks that divide the maps of a hot partition cannot use them. */
+  boolean canReadRuns(ExchangeSlice slice) {
+    return hasWrittenKeys
+        && stage.inputs.isShuffle(slice)
+        && slice.getPartitionEnd() - slice.getPartitionStart() <= Math.max(1, subPartitionCount);
+  }
+
+  int getPartition(ExchangeSlice slice) {
+    return slice.getPartitionStart() / Math.max(1, subPartitionCount);
+  }
+
+  boolean isFineEnough(Ownership ownership) {
+    return ownership.getSubPartitionCount() >= subPartitionCount;
+  }
+
+  /** Returns the owners from which the tasks can read {@code partition} now, if any. */
+  @Nullable Ownership findUsableOwnership(int partition) {
+    for (Ownership ownership : exchange.getOwnerships(partition)) {
+      if (isFineEnough(ownership) && ownership.isComplete() && ownership.isReachable()) {
+        return ownership;
+      }
+    }
+    return null;
+  }
+}

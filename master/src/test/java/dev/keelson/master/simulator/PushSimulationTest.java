@@ -1,0 +1,176 @@
+package dev.keelson.master.simulator;
+
+import static dev.keelson.master.simulator.JobShape.RANGES_PER_PARTITION;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Two pushed shuffles of 90 partitions on 20 workers. Each of the four stages takes 72 s. */
+class PushSimulationTest {
+  private static final int WORKER_COUNT = 20;
+  private static final int PARTITION_COUNT = 90;
+  private static final int TASK_COUNT = PARTITION_COUNT * RANGES_PER_PARTITION;
+  private static final long TASK_MILLIS = 1_000;
+  private static final long IDEAL_MILLIS = 4 * TASK_COUNT * TASK_MILLIS / WORKER_COUNT;
+  private static final Map<String, String> OPTIONS =
+      Map.of("batch.shuffle.strategy", "push", "batch.lineage-checkpoint.mode", "off");
+
+  private final SimulatedCluster cluster = new SimulatedCluster(1, 10, 2, 1);
+  private final SimulationMetrics metrics = cluster.metrics;
+
+  static LongStream generateSeeds() {
+    return RandomFaultSimulationTest.generateSeeds().filter(seed -> seed % 15 == 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void transfersDuringTheMapsAndRunsRangesAtTheirOwners(boolean plansStagesAhead) {
+    cluster.plansStagesAhead = plansStagesAhead;
+    SimulatedJob job = submitJob();
+
+    cluster.waitForProgress(job, 0.1);
+    assertThat(cluster.hosts).allMatch(host -> List.of(4, 5).contains(countPartitions(host)));
+    cluster.waitForProgress(job, 0.8);
+    assertThat(cluster.hosts).allMatch(host -> countPartitions(host) == 0);
+    cluster.waitForSuccess(job);
+
+    assertThat(metrics.subscriptionCount).isEqualTo(2 * WORKER_COUNT);
+    assertThat(metrics.localRunReadCount + metrics.remoteRunReadCount)
+        .isGreaterThanOrEqualTo(2 * TASK_COUNT);
+    assertThat(metrics.remoteRunReadCount).isLessThan(2 * TASK_COUNT / 12);
+    assertThat(job.getDurationMillis()).isLessThan(IDEAL_MILLIS * 104 / 100);
+  }
+
+  @Test
+  void movesTheRangesOfASlowOwner() {
+    SimulatedJob job = submitJob();
+    cluster.waitForProgress(job, 0.2);
+
+    cluster.hosts.getFirst().slowdownFactor = 3;
+    cluster.waitForSuccess(job);
+
+    assertThat(job.getDurationMillis()).isLessThan(IDEAL_MILLIS * 108 / 100);
+  }
+
+  @Test
+  void readsTheSourcesIfAnOwnerHangs() {
+    cluster.hosts.getFirst().worker.owner.isHung = true;
+    SimulatedJob job = submitJob();
+
+    cluster.waitForSuccess(job);
+
+    assertThat(job.rerunMillis).isLessThan(10 * TASK_MILLIS);
+    assertThat(job.getDurationMillis()).isLessThan(IDEAL_MILLIS * 110 / 100);
+  }
+
+  /** The paused workers are also sources of every other owner's partitions. */
+  @Test
+  void recomputesNothingWhileARackPausesDuringTheReduceStage() {
+    SimulatedJob job = submitJob();
+    cluster.waitForProgress(job, 0.3);
+
+    cluster.listRackHosts(0).forEach(host -> host.worker.pauseProcess(20_000));
+    cluster.waitForSuccess(job);
+
+    assertThat(job.rerunMillis).isLessThan(10 * TASK_MILLIS);
+    assertThat(metrics.subscriptionCount).isEqualTo(2 * WORKER_COUNT);
+    assertThat(job.getDurationMillis()).isLessThan(IDEAL_MILLIS * 105 / 100);
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0.1, 0.24, 0.4})
+  void keepsTheRunsThroughAFailover(double progress) {
+    SimulatedJob job = submitJob();
+    cluster.waitForProgress(job, progress);
+
+    cluster.killLeader();
+    cluster.waitForSuccess(job);
+
+    assertThat(metrics.subscriptionCount).isEqualTo(2 * WORKER_COUNT);
+    assertThat(metrics.localRunReadCount + metrics.remoteRunReadCount)
+        .isGreaterThanOrEqualTo(2 * TASK_COUNT);
+    assertThat(job.rerunMillis).isLessThan(10 * TASK_MILLIS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0.15, 0.4, 0.6, 0.85})
+  void spreadsTheWorkOfALostOwnerAndRerunsOnlyItsOwnTasks(double progress) {
+    SimulatedJob job = submitJob();
+    cluster.waitForProgress(job, progress);
+
+    cluster.destroyWorker(cluster.hosts.getFirst(), false);
+    cluster.waitForSuccess(job);
+
+    assertThat(job.rerunMillis).isLessThan((long) (1.2 * progress * IDEAL_MILLIS));
+    assertThat(metrics.subscriptionCount).isGreaterThan(2 * WORKER_COUNT + 10);
+    assertThat(job.getDurationMillis())
+        .isLessThan(IDEAL_MILLIS * WORKER_COUNT / (WORKER_COUNT - 1) + 25_000);
+  }
+
+  @ParameterizedTest
+  @MethodSource("generateSeeds")
+  void completesRandomJobsUnderRandomFaults(long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    SimulatedCluster small =
+        new SimulatedCluster(
+            seed, random.nextInt(2, 4), random.nextInt(1, 4), random.nextInt(1, 3));
+    small.plansStagesAhead = random.nextBoolean();
+    List<SimulatedJob> jobs = new ArrayList<>();
+    for (int round = 0; round < 40; round++) {
+      if (round % 20 == 0) {
+        JobShape shape = JobShape.createRandom(random, 300, JobShape.Edge.RANGES);
+        shape.hasHashedRanges = true;
+        jobs.add(
+            small.submitJob(
+                shape, random.nextBoolean() ? OPTIONS : Map.of("batch.shuffle.strategy", "push")));
+      }
+      small.advanceTime(random.nextInt(10_000));
+      Consumer<SimulatedCluster> nemesis =
+          random.nextInt(6) == 0
+              ? PushSimulationTest::failTransfers
+              : RandomFaultSimulationTest::injectFault;
+      nemesis.accept(small);
+    }
+
+    for (SimulatedJob job : jobs) {
+      small.waitUntil(job::hasEnded);
+      if (job.failure != null) {
+        // The one permitted failure: by chance, three crashes hit the same task.
+        assertThat(job.failure.getCode()).isEqualTo("WORKER_CRASHED");
+      }
+    }
+    small.waitUntil(
+        () ->
+            small.hosts.stream()
+                .allMatch(host -> host.outputs.isEmpty() && countPartitions(host) == 0));
+  }
+
+  private static void failTransfers(SimulatedCluster target) {
+    for (SimulatedHost host : target.chooseLiveHosts(1)) {
+      host.worker.postAction(0, host.worker.owner::failTransfers);
+    }
+  }
+
+  private static int countPartitions(SimulatedHost host) {
+    return host.worker.owner.countPartitions();
+  }
+
+  private SimulatedJob submitJob() {
+    JobShape shape = new JobShape();
+    shape.hasHashedRanges = true;
+    int scans = shape.addStage(TASK_COUNT, TASK_MILLIS, 30_000_000);
+    int unique = shape.addStage(TASK_COUNT, TASK_MILLIS, 30_000_000, JobShape.ranges(scans));
+    int ordered = shape.addStage(TASK_COUNT, TASK_MILLIS, 30_000_000, JobShape.ranges(unique));
+    shape.addStage(TASK_COUNT, TASK_MILLIS, 0, JobShape.forward(ordered));
+    return cluster.submitJob(shape, OPTIONS);
+  }
+}

@@ -1,0 +1,164 @@
+package dev.keelson.worker.shuffle.push;
+
+import dev.keelson.protocol.control.MapProgress;
+import dev.keelson.protocol.control.Subscription;
+import dev.keelson.protocol.shuffle.SliceRead;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Which source an owner asks next, and for which maps. While the maps finish, it asks the sources
+ * in turn, each when it probably has enough new maps to justify a request. A read continues after
+ * the maps that its source has sent so far, so the leader never says where a map is.
+ *
+ * <p>That position is only a hint: it is wrong if a source deletes outputs or restarts. The owner
+ * drops the maps that it gets twice, and a retry lists those that it lacks.
+ */
+final class SourceSchedule {
+  /** On a network where a request costs as much CPU time as 70 KB, this adds 7% to the bytes. */
+  private static final long TARGET_RESPONSE_BYTES = 1 << 20;
+
+  private static final int MAX_LISTED_MAP_COUNT = 4096;
+
+  record Request(String sourceId, SliceRead read) {}
+
+  private final Subscription subscription;
+  private final RandomGenerator random;
+  private final int targetMapCount;
+  // In random order, so that the owners do not ask one source at the same time.
+  private final List<String> sourceIds = new ArrayList<>();
+  private final Map<String, Integer> receivedMapCounts = new HashMap<>();
+  private final SequencedSet<String> dueSourceIds = new LinkedHashSet<>();
+  private final Set<String> askedSourceIds = new HashSet<>();
+  private int nextSourceIndex;
+  private int availableMapCount;
+  // The maps that have finished since a source last became due.
+  private long unrequestedMapCount;
+  // The maps that the current retry asks for; empty if reads continue at their positions.
+  private List<Integer> listedMaps = List.of();
+  private int retryCount;
+
+  SourceSchedule(Subscription subscription, RandomGenerator random) {
+    this.subscription = subscription;
+    this.random = random;
+    this.targetMapCount =
+        Math.clamp(
+            Math.ceilDiv(TARGET_RESPONSE_BYTES, Math.max(1, subscription.getMapByteCount())),
+            1,
+            MAX_LISTED_MAP_COUNT);
+  }
+
+  int getSourceCount() {
+    return sourceIds.size();
+  }
+
+  /** Returns the estimated size of the largest response, except in a retry. */
+  long estimateResponseBytes() {
+    return getMaxMapCount() * Math.max(1, subscription.getMapByteCount());
+  }
+
+  private int getMaxMapCount() {
+    return 2 * targetMapCount;
+  }
+
+  /** Returns whether no source is due, and none has been asked and has yet to answer. */
+  boolean isIdle() {
+    return dueSourceIds.isEmpty() && askedSourceIds.isEmpty();
+  }
+
+  int getOpenRequestCount() {
+    return askedSourceIds.size();
+  }
+
+  void recordProgress(MapProgress progress, List<String> currentSourceIds) {
+    setSources(currentSourceIds);
+    listedMaps = List.of();
+    retryCount = 0;
+    unrequestedMapCount += Math.max(0, progress.getAvailableMapCount() - availableMapCount);
+    availableMapCount = progress.getAvailableMapCount();
+    long mapsPerRequest = (long) targetMapCount * subscription.getShardCount();
+    markSourcesDue(
+        progress.getIsComplete() ? sourceIds.size() : unrequestedMapCount / mapsPerRequest);
+    unrequestedMapCount %= mapsPerRequest;
+  }
+
+  private void setSources(List<String> currentSourceIds) {
+    sourceIds.retainAll(new HashSet<>(currentSourceIds));
+    List<String> addedIds = new ArrayList<>(currentSourceIds);
+    addedIds.removeAll(new HashSet<>(sourceIds));
+    Collections.shuffle(addedIds, random);
+    sourceIds.addAll(addedIds);
+  }
+
+  private void markSourcesDue(long count) {
+    for (int index = 0; index < Math.min(count, sourceIds.size()); index++) {
+      nextSourceIndex = (nextSourceIndex + 1) % sourceIds.size();
+      dueSourceIds.add(sourceIds.get(nextSourceIndex));
+    }
+  }
+
+  /**
+   * Asks all sources again. The first retry covers failed reads and late approvals, and later ones
+   * list the maps that are {@code missingMaps}.
+   */
+  void startRetry(BitSet missingMaps, List<String> currentSourceIds) {
+    setSources(currentSourceIds);
+    listedMaps =
+        retryCount++ == 0
+            ? List.of()
+            : missingMaps.stream().limit(MAX_LISTED_MAP_COUNT).boxed().toList();
+    markSourcesDue(sourceIds.size());
+  }
+
+  /** Returns the next request, if any. The caller passes it to {@link #recordResponse} later. */
+  @Nullable Request pollRequest(Predicate<String> isReachable) {
+    dueSourceIds.removeIf(isReachable.negate());
+    String sourceId =
+        dueSourceIds.stream().filter(id -> !askedSourceIds.contains(id)).findFirst().orElse(null);
+    if (sourceId == null) {
+      return null;
+    }
+    dueSourceIds.remove(sourceId);
+    askedSourceIds.add(sourceId);
+    SliceRead.Builder read =
+        SliceRead.newBuilder()
+            .setStage(subscription.getStage())
+            .setNodeIndex(subscription.getNodeIndex())
+            .setPartitionStart(subscription.getPartitionStart())
+            .setPartitionEnd(subscription.getPartitionEnd())
+            .setMapStart(subscription.getMapStart())
+            .setMapEnd(subscription.getMapEnd())
+            .setIsDivided(true)
+            .setIncludesCopies(true)
+            .setAcceptsFileRanges(true)
+            .setIsBackground(subscription.getIsRecovery())
+            .addAllMapIndexes(listedMaps);
+    if (listedMaps.isEmpty()) {
+      read.setSkippedMapCount(receivedMapCounts.getOrDefault(sourceId, 0))
+          .setMaxMapCount(getMaxMapCount());
+    }
+    return new Request(sourceId, read.build());
+  }
+
+  /** Records a response with {@code mapCount} maps, which is 0 if the read has failed. */
+  void recordResponse(Request request, int mapCount) {
+    askedSourceIds.remove(request.sourceId());
+    if (request.read().getMaxMapCount() > 0) {
+      receivedMapCounts.merge(request.sourceId(), mapCount, Integer::sum);
+      if (mapCount == request.read().getMaxMapCount()) {
+        dueSourceIds.add(request.sourceId());
+      }
+    }
+  }
+}

@@ -1,0 +1,114 @@
+package dev.keelson.worker.shuffle.push;
+
+import dev.keelson.protocol.control.Subscription;
+import dev.keelson.protocol.plan.SubPartitioning;
+import dev.keelson.protocol.shuffle.SliceRead;
+import dev.keelson.worker.shuffle.RetainedData;
+import dev.keelson.worker.shuffle.SliceData;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Executor;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The runs of all partitions of one subscription that have not been released. Thread-safe. */
+final class SubscribedRuns {
+  private final Subscription subscription;
+  private final Map<Integer, PartitionRuns> runsByPartition = new ConcurrentSkipListMap<>();
+  private volatile boolean isComplete;
+
+  SubscribedRuns(Subscription subscription, Path pathPrefix, Executor deletionExecutor) {
+    this.subscription = subscription;
+    streamPartitions()
+        .forEach(
+            partition ->
+                runsByPartition.put(
+                    partition,
+                    new PartitionRuns(
+                        Path.of(pathPrefix + "-" + partition),
+                        subscription.getSubPartitioning().getSubPartitionCount(),
+                        deletionExecutor)));
+  }
+
+  private IntStream streamPartitions() {
+    return IntStream.range(subscription.getPartitionStart(), subscription.getPartitionEnd());
+  }
+
+  Map<Integer, PartitionRuns> getRunsByPartition() {
+    return runsByPartition;
+  }
+
+  long countRuns() {
+    return (long) runsByPartition.size() * subscription.getSubPartitioning().getSubPartitionCount();
+  }
+
+  long getFileBytes() {
+    return runsByPartition.values().stream().mapToLong(PartitionRuns::getFileBytes).sum();
+  }
+
+  List<Integer> listReleasedPartitions() {
+    return streamPartitions()
+        .filter(partition -> !runsByPartition.containsKey(partition))
+        .boxed()
+        .toList();
+  }
+
+  /** Records that the runs have all of the subscription's maps, and that no write is running. */
+  void markComplete() {
+    isComplete = true;
+  }
+
+  /**
+   * Returns the rows of {@code read} as one group that lists the subscription's maps, or null if
+   * these runs are incomplete, or have other rows or coarser sub-partitions.
+   */
+  @Nullable RetainedData readRuns(SliceRead read) {
+    int readCount = Math.max(1, read.getSubPartitioning().getSubPartitionCount());
+    int partition = read.getPartitionStart() / readCount;
+    PartitionRuns runs = runsByPartition.get(partition);
+    if (runs == null
+        || !canAnswer(read)
+        || read.getPartitionEnd() > (partition + 1L) * readCount
+        || !runs.tryRetain()) {
+      return null;
+    }
+    // Both counts are powers of two, so a coarser sub-partition consists of consecutive runs.
+    int width = runs.getSubPartitionCount() / readCount;
+    SliceData data = new SliceData();
+    for (int index = read.getPartitionStart(); index < read.getPartitionEnd(); index++) {
+      int start = index % readCount * width;
+      runs.appendRuns(start, start + width, data);
+      if (read.getIsDivided()) {
+        data.finishPartition();
+      }
+    }
+    int[] maps = IntStream.range(subscription.getMapStart(), subscription.getMapEnd()).toArray();
+    data.finishGroup(maps, 0, maps.length);
+    return new RetainedData(data, runs::releaseRuns);
+  }
+
+  private boolean canAnswer(SliceRead read) {
+    SubPartitioning stored = subscription.getSubPartitioning();
+    SubPartitioning requested = read.getSubPartitioning();
+    return isComplete
+        && read.getStage().equals(subscription.getStage())
+        && read.getNodeIndex() == subscription.getNodeIndex()
+        && (!read.hasSubPartitioning()
+            || (requested.getSubPartitionCount() <= stored.getSubPartitionCount()
+                && requested.getPartitionCount() == stored.getPartitionCount()
+                && requested.getHashColumnsList().equals(stored.getHashColumnsList())));
+  }
+
+  void releasePartition(int partition) {
+    PartitionRuns runs = runsByPartition.remove(partition);
+    if (runs != null) {
+      runs.releaseRuns();
+    }
+  }
+
+  void releaseAll() {
+    streamPartitions().forEach(this::releasePartition);
+  }
+}
