@@ -1,4 +1,4 @@
-"""Runs the nodes of one cluster with different releases. KEELSON_E39A200F names the launcher of that release."""
+"""Upgrades a cluster from e39a200f. KEELSON_E39A200F names the launcher of that release."""
 
 import os
 from unittest import mock
@@ -17,12 +17,13 @@ def start_cluster(environment: Environment, launcher: str) -> Cluster:
 
 
 def restart_nodes(cluster: Cluster, launcher: str, *node_ids: str) -> None:
-    """Restarts one node at a time with launcher."""
+    """Stops all of node_ids, and then starts them with launcher."""
     cluster.launcher = launcher
     for node_id in node_ids:
         process = cluster.nodes[node_id].process
         assert process
         process.terminate()
         process.wait()
+    for node_id in node_ids:
         cluster.start_node(node_id)
-        cluster.wait_for_nodes()
+    cluster.wait_for_nodes()

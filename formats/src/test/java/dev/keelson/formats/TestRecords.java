@@ -31,12 +31,8 @@ public final class TestRecords {
 
   /** {@code options} alternate keys and values. */
   public static TableOptions createOptions(String... options) {
-    return createOptions(false, options);
-  }
 
-  public static TableOptions createOptions(boolean hasFormerValues, String... options) {
-    TableDefinition.Builder table =
-        TableDefinition.newBuilder().setName("test").setHasFormerValues(hasFormerValues);
+    TableDefinition.Builder table = TableDefinition.newBuilder().setName("test");
     for (int index = 0; index < options.length; index += 2) {
       table.putOptions(options[index], options[index + 1]);
     }

@@ -17,7 +17,6 @@ import dev.keelson.master.trino.TicketStore;
 import dev.keelson.protocol.http.BearerTokens;
 import dev.keelson.protocol.log.LeaderDescriptor;
 import dev.keelson.protocol.transport.ConnectionKind;
-import dev.keelson.protocol.transport.ProtocolVersions;
 import dev.keelson.protocol.transport.Transport;
 import dev.keelson.spi.ConnectorContext;
 import dev.keelson.storage.GuardedObjectStore;
@@ -117,8 +116,7 @@ public final class MasterNode implements AutoCloseable {
                     _ ->
                         leadership
                             .getWorkerGateway()
-                            .createHeartbeatHandler(log::recordWorkerHeartbeat)),
-            () -> ProtocolVersions.CURRENT.excludeBefore(state.getCluster().getProtocolVersion())));
+                            .createHeartbeatHandler(log::recordWorkerHeartbeat))));
     StatementService.Settings statementSettings =
         new StatementService.Settings(
             new TicketStore(
@@ -144,7 +142,7 @@ public final class MasterNode implements AutoCloseable {
             .setNodeId(nodeId)
             .setRestUrl(restServer.getAdvertisedUrl())
             .build());
-    leadership.enableUpgrades(log, options.activationDelay);
+
     addResource(
             new StorageProbe(
                 () -> log.getMembers().size() > 1 && storageVerifier.isStorageReadable(),

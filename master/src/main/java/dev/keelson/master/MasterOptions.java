@@ -28,13 +28,16 @@ public final class MasterOptions {
 
   private static final String UNSET = "none";
 
+  /** The stored settings of a cluster of f8fc715c can have this option. */
+  private static final String IGNORED_KEY = "upgrade.activation-delay-millis";
+
   private final Map<String, String> values;
   private final Map<String, String> defaultValues = new TreeMap<>();
 
   final LeaderSettings leaderSettings;
   final int snapshotIntervalEntries;
   final boolean skipsVoteGate;
-  final Duration activationDelay;
+
   final Duration abandonTimeout;
   final Optional<IdentityProvider> identityProvider;
 
@@ -62,9 +65,9 @@ public final class MasterOptions {
     abandonTimeout = Duration.ofMillis(parseInteger("clients.abandon-timeout-millis", 300_000));
     identityProvider = parseIdentityProvider();
     skipsVoteGate = parseBoolean("log.skip-vote-gate");
-    activationDelay = Duration.ofMillis(parseInteger("upgrade.activation-delay-millis", 600_000));
+
     for (String key : values.keySet()) {
-      if (!defaultValues.containsKey(key)) {
+      if (!defaultValues.containsKey(key) && !key.equals(IGNORED_KEY)) {
         throw new KeelsonException(
             ErrorCode.INVALID_OPTION,
             "Master option '%s' is unknown; expected one of %s"

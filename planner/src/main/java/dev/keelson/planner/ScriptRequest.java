@@ -4,7 +4,6 @@ import dev.keelson.planner.catalog.Catalog;
 import dev.keelson.planner.logical.PlanningRules;
 import dev.keelson.protocol.plan.FieldDescriptor;
 import dev.keelson.protocol.plan.TableDefinition;
-import dev.keelson.protocol.transport.ProtocolVersions;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -14,8 +13,6 @@ import java.util.Optional;
  *
  * @param jobId names the directory in storage to which the script's JARs are copied
  * @param resume is present if the job resumes another
- * @param protocolVersion the cluster's active version
- * @param newJobRules the rules that apply without {@code resume}
  */
 public record ScriptRequest(
     String jobId,
@@ -23,45 +20,7 @@ public record ScriptRequest(
     Session session,
     long submissionTimeMicros,
     Optional<ResumeContext> resume,
-    Catalog catalog,
-    int protocolVersion,
-    PlanningRules newJobRules) {
-  public ScriptRequest(
-      String jobId,
-      String script,
-      Session session,
-      long submissionTimeMicros,
-      Optional<ResumeContext> resume,
-      Catalog catalog,
-      int protocolVersion) {
-    this(
-        jobId,
-        script,
-        session,
-        submissionTimeMicros,
-        resume,
-        catalog,
-        protocolVersion,
-        PlanningRules.CURRENT);
-  }
-
-  /** Creates a request for a cluster that has activated the formats of this release. */
-  public ScriptRequest(
-      String jobId,
-      String script,
-      Session session,
-      long submissionTimeMicros,
-      Optional<ResumeContext> resume,
-      Catalog catalog) {
-    this(
-        jobId,
-        script,
-        session,
-        submissionTimeMicros,
-        resume,
-        catalog,
-        ProtocolVersions.CURRENT.max());
-  }
+    Catalog catalog) {
 
   /** Creates a request that resumes no job and has an empty catalog. */
   public ScriptRequest(
@@ -81,31 +40,11 @@ public record ScriptRequest(
 
   public ScriptRequest withResume(ResumeContext context) {
     return new ScriptRequest(
-        jobId,
-        script,
-        session,
-        submissionTimeMicros,
-        Optional.of(context),
-        catalog,
-        protocolVersion,
-        newJobRules);
+        jobId, script, session, submissionTimeMicros, Optional.of(context), catalog);
   }
 
   public ScriptRequest withCatalog(Catalog newCatalog) {
-    return new ScriptRequest(
-        jobId,
-        script,
-        session,
-        submissionTimeMicros,
-        resume,
-        newCatalog,
-        protocolVersion,
-        newJobRules);
-  }
-
-  public ScriptRequest withNewJobRules(PlanningRules rules) {
-    return new ScriptRequest(
-        jobId, script, session, submissionTimeMicros, resume, catalog, protocolVersion, rules);
+    return new ScriptRequest(jobId, script, session, submissionTimeMicros, resume, newCatalog);
   }
 
   /** Returns whether the job resumes one that had the same script. */
@@ -122,7 +61,7 @@ public record ScriptRequest(
   }
 
   public PlanningRules getRules() {
-    return resume.map(ResumeContext::rules).orElse(newJobRules);
+    return resume.map(ResumeContext::rules).orElse(PlanningRules.CURRENT);
   }
 
   /** Returns the table's entry in {@link ResumeContext#columnsByTable}. */

@@ -29,7 +29,6 @@ import dev.keelson.protocol.plan.JobPlan;
 import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.protocol.plan.Stage;
-import dev.keelson.protocol.transport.ProtocolVersions;
 import dev.keelson.spi.ConnectorContext;
 import dev.keelson.spi.read.ReaderStatus;
 import dev.keelson.storage.ObjectStores;
@@ -147,7 +146,6 @@ public final class LocalStreamRunner implements AutoCloseable {
   private long barrierCount;
   private long readThroughCheckpointId;
   private boolean hasUnreadInput;
-  private int protocolVersion = ProtocolVersions.CURRENT.max();
 
   public LocalStreamRunner(JobPlan plan, Path directory, Random random) {
     this(plan, directory, random, StoreSizes.DEFAULT);
@@ -219,10 +217,6 @@ public final class LocalStreamRunner implements AutoCloseable {
     }
   }
 
-  public void setProtocolVersion(int protocolVersion) {
-    this.protocolVersion = protocolVersion;
-  }
-
   public void setEndsWhenCaughtUp(boolean endsWhenCaughtUp) {
     this.endsWhenCaughtUp = endsWhenCaughtUp;
   }
@@ -261,7 +255,6 @@ public final class LocalStreamRunner implements AutoCloseable {
     barrier
         .setCheckpointId(barrierCount)
         .setReadThroughCheckpointId(readThroughCheckpointId)
-        .setProtocolVersion(protocolVersion)
         .setEndsWhenCaughtUp(endsWhenCaughtUp)
         .putAllVersionWatermarks(checkpoint.getVersionWatermarksMap())
         .addAllScanCopies(BoundedScans.listBarrierCopies(checkpoint));

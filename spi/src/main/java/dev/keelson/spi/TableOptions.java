@@ -38,11 +38,6 @@ public final class TableOptions {
     this.environment = context.environment();
   }
 
-  /** Returns whether a format must give the values that the workers of e39a200f give. */
-  public boolean hasFormerValues() {
-    return table.getHasFormerValues();
-  }
-
   public Optional<String> findString(String key) {
     knownKeys.add(key);
     return Optional.ofNullable(table.getOptionsMap().get(key))

@@ -9,15 +9,9 @@ import dev.keelson.api.client.KeelsonClient;
 import dev.keelson.api.client.SubmitJobRequest;
 import dev.keelson.cli.cluster.ClusterSettings;
 import dev.keelson.cli.cluster.NodeDefinition;
-import dev.keelson.cli.error.CommandException;
 import dev.keelson.cli.node.MemorySize;
-import dev.keelson.protocol.transport.ProtocolVersions;
 import dev.keelson.systemtests.harness.ProcessCluster;
 import dev.keelson.systemtests.harness.ProxyNetwork;
-import java.io.IOException;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -26,19 +20,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
-import org.assertj.core.api.Assertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
-/**
- * Follows the operator's procedure for restarting every node, while batch and stream jobs run. A
- * restarted node is of the next release, which differs in its protocol versions.
- */
+/** Follows the operator's procedure for restarting every node, while batch and stream jobs run. */
 @Timeout(300)
 class RollingRestartTest {
-  private static final int VERSION = ProtocolVersions.CURRENT.max();
 
   // The job list omits a short query during its first 250 ms, so this one must run much longer.
   private static final String BATCH_SCRIPT =
@@ -70,17 +59,10 @@ class RollingRestartTest {
   @Test
   void drainedWorkersAndRestartedMastersCauseNoRecomputationOrLoss() throws Exception {
     ClusterSettings settings =
-        ClusterSettings.create(3, 3)
-            .withWorkerSize(2, MemorySize.parse("768m"))
-            .withOptions(Map.of("upgrade.activation-delay-millis", "1000"));
-    String jvmOptions = "-Xbootclasspath/a:" + directory.resolve("release");
-    installRelease(VERSION);
+        ClusterSettings.create(3, 3).withWorkerSize(2, MemorySize.parse("768m"));
     try (ProcessCluster cluster =
         new ProcessCluster(
-            directory.resolve("cluster"),
-            settings,
-            ProxyNetwork.Scope.NO_LINKS,
-            Map.of("JDK_JAVA_OPTIONS", jvmOptions))) {
+            directory.resolve("cluster"), settings, ProxyNetwork.Scope.NO_LINKS, Map.of())) {
       KeelsonClient client = cluster.getClient();
       Files.createDirectory(directory.resolve("events"));
       String streamJobId = client.submitJob(createRequest(TOTALS_TABLE + STREAM_SCRIPT));
@@ -88,10 +70,9 @@ class RollingRestartTest {
       CompletableFuture<List<JobStatus>> batchJobs =
           CompletableFuture.supplyAsync(() -> runBatchJobs(cluster, isRestarting));
 
-      installRelease(VERSION + 1);
       int eventCount = 0;
       for (NodeDefinition node : cluster.getLocalCluster().getDefinition().nodes()) {
-        assertThat(readActiveVersion(cluster)).isEqualTo(VERSION);
+
         appendEvent(eventCount++);
         if (node.hasMasterRole()) {
           cluster.restartNode(node.id());
@@ -112,7 +93,7 @@ class RollingRestartTest {
         }
         cluster.restoreAllNodes();
       }
-      waitUntil("the next version is active", () -> readActiveVersion(cluster) == VERSION + 1);
+
       isRestarting.set(false);
 
       assertThat(batchJobs.get())
@@ -129,63 +110,6 @@ class RollingRestartTest {
                   .getRunner()
                   .runQuery(createRequest(TOTALS_TABLE + "SELECT event_count FROM totals")))
           .containsExactly(List.of(Integer.toString(eventCount)));
-      installRelease(VERSION);
-      assertRefused(
-          cluster,
-          "worker-1",
-          "protocol version is %d; expected %d".formatted(VERSION, VERSION + 1));
-      assertRefused(cluster, "master-1", "protocol version");
-    }
-  }
-
-  private void installRelease(int maxVersion) throws IOException {
-    Path resources =
-        Files.createDirectories(directory.resolve("release/dev/keelson/protocol/transport"));
-    Files.writeString(resources.resolve("protocol-versions.txt"), VERSION + "-" + maxVersion);
-  }
-
-  private void assertRefused(ProcessCluster cluster, String nodeId, String message)
-      throws Exception {
-    try {
-      cluster.restartNode(nodeId);
-    } catch (CommandException e) {
-      // A refused node may exit before restartNode has seen its ready file.
-      assertThat(e).hasMessageStartingWith(nodeId + " exited");
-    }
-    waitUntil(
-        nodeId + " logs its refusal",
-        () ->
-            Assertions.contentOf(directory.resolve("cluster/logs/" + nodeId + ".log").toFile())
-                .contains(message));
-  }
-
-  private static int readActiveVersion(ProcessCluster cluster) {
-    HttpRequest request =
-        HttpRequest.newBuilder(
-                cluster.getLocalCluster().getServerUrls().getFirst().resolve("/metrics"))
-            .header(
-                "Authorization",
-                "Bearer "
-                    + Assertions.contentOf(
-                            cluster
-                                .getLocalCluster()
-                                .getDirectory()
-                                .resolve("credentials/viewer.token")
-                                .toFile())
-                        .strip())
-            .build();
-    try (HttpClient client = HttpClient.newHttpClient()) {
-      String prefix = "keelson_active_protocol_version ";
-      return client
-          .send(request, HttpResponse.BodyHandlers.ofString())
-          .body()
-          .lines()
-          .filter(line -> line.startsWith(prefix))
-          .mapToInt(line -> Integer.parseInt(line.substring(prefix.length())))
-          .findFirst()
-          .orElseThrow();
-    } catch (IOException | InterruptedException e) {
-      throw new AssertionError(e);
     }
   }
 

@@ -15,7 +15,6 @@ import dev.keelson.protocol.transport.Transport;
 import dev.keelson.protocol.transport.TransportServer;
 import dev.keelson.spi.ConnectorContext;
 import dev.keelson.spi.ConnectorRegistry;
-import dev.keelson.spi.function.Release;
 import dev.keelson.storage.GuardedObjectStore;
 import dev.keelson.storage.ObjectStore;
 import dev.keelson.storage.ObjectStores;
@@ -279,7 +278,6 @@ public final class WorkerNode implements AutoCloseable {
     return WorkerDescriptor.newBuilder()
         .setWorkerId(configuration.nodeId())
         .setIncarnation(services.incarnation())
-        .setReleaseNumber(Release.CURRENT.getNumber())
         .setFollowsOrderlyStop(followsOrderlyStop)
         .setHostMarkerPath(hostMarker.toAbsolutePath().toString())
         .setRack(configuration.rack())

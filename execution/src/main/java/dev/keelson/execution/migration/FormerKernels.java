@@ -14,7 +14,7 @@ public final class FormerKernels {
     return switch (call.release()) {
       case FIRST -> FirstReleaseKernels.bindFunction(call);
       case SECOND, THIRD -> ThirdReleaseKernels.bindFunction(call);
-      case FOURTH, FIFTH -> FunctionLibrary.bindFunction(call);
+      case FOURTH, FIFTH, SIXTH -> FunctionLibrary.bindFunction(call);
     };
   }
 }

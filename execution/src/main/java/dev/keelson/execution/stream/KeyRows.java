@@ -10,7 +10,7 @@ import java.util.Arrays;
  * last change is older than a snapshot row; see {@link PendingRowPublisher}.
  *
  * <p>The stored bytes are the flags, the length and the bytes of a pending row, and the published
- * row. A pending row requires protocol version 7.
+ * row.
  */
 final class KeyRows {
   private static final int HAS_PUBLISHED_ROW = 1;

@@ -29,7 +29,7 @@ import java.util.List;
  * more.
  */
 final class PendingRowPublisher {
-  private static final int MIN_PROTOCOL_VERSION = 7;
+
   private static final Duration PUBLICATION_DELAY = Duration.ofSeconds(10);
 
   private final OperatorState state;
@@ -70,9 +70,7 @@ final class PendingRowPublisher {
   }
 
   void handleBarrier(Barrier barrier) {
-    canStorePendingRows =
-        !barrier.getEndsWhenCaughtUp()
-            && (canStorePendingRows || barrier.getProtocolVersion() >= MIN_PROTOCOL_VERSION);
+    canStorePendingRows = !barrier.getEndsWhenCaughtUp();
     if (System.nanoTime() - activityTimeNanos >= PUBLICATION_DELAY.toNanos()) {
       quietCheckpointId = Math.min(quietCheckpointId, barrier.getCheckpointId());
     }

@@ -97,7 +97,7 @@ final class TemporalJoinOperator implements Operator {
                     .toArray(Column[]::new)));
     versionStore = state.restoreStore(StoreNames.VERSIONS, keyTypes, valueTypes, List.of());
     pendingEvents = new PendingEvents(specification.inputTypes().getFirst(), timeColumn, state);
-    pages = new VersionPages(state, keyTypes, valueTypes, lastBarrier);
+    pages = new VersionPages(state, keyTypes, valueTypes);
     bufferedEvents = RowBatchBuilder.forTypes(specification.inputTypes().getFirst(), 0);
     output = specification.output();
     reservation =

@@ -83,7 +83,7 @@ final class VersionEditor {
 
   /** Writes the key's own entry. */
   void encodeVersions(ByteWriter output) {
-    if (computeInlineBytes(entries) > pages.getMaxInlineBytes()) {
+    if (computeInlineBytes(entries) > VersionPages.MAX_INLINE_BYTES) {
       packVersions();
     }
     VersionList.encodeVersions(entries, output);
@@ -95,7 +95,7 @@ final class VersionEditor {
 
   /** Makes the version that is in force at {@code timeMicros} one of {@code entries}. */
   private void expandPageAt(long timeMicros) {
-    if (expandedBytes > pages.getMaxInlineBytes()) {
+    if (expandedBytes > VersionPages.MAX_INLINE_BYTES) {
       packVersions();
     }
     Map.Entry<Long, ByteString> entry = entries.floorEntry(timeMicros);

@@ -12,11 +12,9 @@ import dev.keelson.execution.hash.GroupTable;
 import dev.keelson.execution.stream.schema.StoreNames;
 import dev.keelson.execution.stream.state.KeyedStateStore;
 import dev.keelson.execution.stream.state.StateKeys;
-import dev.keelson.protocol.control.Barrier;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,30 +25,23 @@ import org.jspecify.annotations.Nullable;
 final class VersionPages {
   static final int TARGET_PAGE_BYTES = 64 << 10;
 
-  private static final int MIN_PROTOCOL_VERSION = 7;
-  private static final int MAX_INLINE_BYTES = 1 << 20;
-
-  /** Before its first barrier, a task does not know whether an earlier release may restore it. */
-  private static final int UNKNOWN_PROTOCOL_FACTOR = 8;
+  /** The size of the versions that a key's own entry may hold. */
+  static final int MAX_INLINE_BYTES = 1 << 20;
 
   private final OperatorState state;
   private final int[] keyColumns;
   private final List<DataType> pageKeyTypes;
   private final List<DataType> valueTypes;
-  private final Supplier<Barrier> lastBarrier;
+
   private @Nullable KeyedStateStore store;
 
   /** The key in the first columns of a row. */
   record Key(RowBatch rows, int rowIndex) {}
 
-  VersionPages(
-      OperatorState state,
-      List<DataType> keyTypes,
-      List<DataType> valueTypes,
-      Supplier<Barrier> lastBarrier) {
+  VersionPages(OperatorState state, List<DataType> keyTypes, List<DataType> valueTypes) {
     this.state = state;
     this.valueTypes = valueTypes;
-    this.lastBarrier = lastBarrier;
+
     keyColumns = GroupTable.createSequence(0, keyTypes.size());
     pageKeyTypes = new ArrayList<>(keyTypes);
     pageKeyTypes.add(DataType.BIGINT);
@@ -64,17 +55,6 @@ final class VersionPages {
       store = state.restoreStore(StoreNames.VERSION_PAGES, pageKeyTypes, valueTypes, List.of());
     }
     return store;
-  }
-
-  /** Returns the size of the versions that a key's own entry may hold. */
-  long getMaxInlineBytes() {
-    int protocolVersion = lastBarrier.get().getProtocolVersion();
-    if (store != null || protocolVersion >= MIN_PROTOCOL_VERSION) {
-      return MAX_INLINE_BYTES;
-    }
-    return lastBarrier.get().equals(Barrier.getDefaultInstance())
-        ? UNKNOWN_PROTOCOL_FACTOR * MAX_INLINE_BYTES
-        : Long.MAX_VALUE;
   }
 
   VersionList readPage(Key key, long timeMicros) {

@@ -29,7 +29,7 @@ public final class AvroFormats {
     Schema schema =
         parseSchemaOption(options, key, columns)
             .orElseGet(() -> deriveSchema(options, key, columns, notNullNames));
-    return readColumns -> new PlainDecoder(schema, readColumns, options.hasFormerValues());
+    return readColumns -> new PlainDecoder(schema, readColumns);
   }
 
   /** Each record names its writer schema in a schema registry. */
@@ -39,12 +39,7 @@ public final class AvroFormats {
         SchemaRegistry.parseOptions(options, prefix, SchemaRegistry.SchemaType.AVRO);
     Schema readerSchema = parseSchemaOption(options, prefix + "schema", columns).orElse(null);
     return readColumns ->
-        new ConfluentDecoder(
-            registry,
-            readerSchema,
-            new DeclaredFields(columns),
-            readColumns,
-            options.hasFormerValues());
+        new ConfluentDecoder(registry, readerSchema, new DeclaredFields(columns), readColumns);
   }
 
   private static Optional<Schema> parseSchemaOption(
@@ -120,8 +115,8 @@ public final class AvroFormats {
     private final AvroReader reader;
     private final BinaryInput input = new BinaryInput();
 
-    PlainDecoder(Schema schema, List<Field> columns, boolean hasFormerValues) {
-      super(columns, hasFormerValues);
+    PlainDecoder(Schema schema, List<Field> columns) {
+      super(columns);
       reader =
           AvroReaders.createRecordReader(
               schema, null, new DeclaredFields(columns), columns, getSinks());

@@ -182,7 +182,7 @@ final class AvroReaders {
   private static AvroReader createReader(
       Schema schema, @Nullable Schema readerSchema, ValueSink sink) {
     TypeKind kind = sink.getType().kind();
-    Schema branch = findBranch(readerSchema, schema, sink.hasFormerValues());
+    Schema branch = findBranch(readerSchema, schema);
     AvroReader reader =
         switch (schema.getType()) {
           case NULL -> _ -> sink.writeNull();
@@ -228,17 +228,15 @@ final class AvroReaders {
 
   /**
    * Returns the branch of {@code readerSchema} that resolves {@code writerSchema}. Of several
-   * records, that is the one with the writer's name or alias, or with {@code hasFormerValues} the
-   * first.
+   * records, that is the one with the writer's name or alias.
    */
-  private static @Nullable Schema findBranch(
-      @Nullable Schema readerSchema, Schema writerSchema, boolean hasFormerValues) {
+  private static @Nullable Schema findBranch(@Nullable Schema readerSchema, Schema writerSchema) {
     List<Schema> branches =
         Optional.ofNullable(readerSchema).stream()
             .flatMap(union -> union.isUnion() ? union.getTypes().stream() : Stream.of(union))
             .filter(branch -> branch.getType() == writerSchema.getType())
             .toList();
-    if (branches.size() == 1 || (hasFormerValues && !branches.isEmpty())) {
+    if (branches.size() == 1) {
       return branches.getFirst();
     }
     String fullName = writerSchema.getFullName();
@@ -284,7 +282,6 @@ final class AvroReaders {
   private static @Nullable AvroReader findBytesReader(Schema schema, ValueSink sink) {
     int fixedLength = schema.getType() == Schema.Type.FIXED ? schema.getFixedSize() : -1;
     if (fixedLength == 2 * Long.BYTES
-        && !sink.hasFormerValues()
         && sink.getType().kind() == TypeKind.VARCHAR
         && "uuid".equals(schema.getProp(LogicalType.LOGICAL_TYPE_PROP))) {
       return input ->

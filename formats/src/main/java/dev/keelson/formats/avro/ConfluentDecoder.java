@@ -23,9 +23,8 @@ final class ConfluentDecoder extends SequentialDecoder {
       SchemaRegistry registry,
       @Nullable Schema readerSchema,
       DeclaredFields declaredColumns,
-      List<Field> columns,
-      boolean hasFormerValues) {
-    super(columns, hasFormerValues);
+      List<Field> columns) {
+    super(columns);
     this.readerSchema = readerSchema;
     this.declaredColumns = declaredColumns;
     this.columns = columns;

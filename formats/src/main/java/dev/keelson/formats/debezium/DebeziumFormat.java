@@ -118,13 +118,6 @@ public final class DebeziumFormat implements RecordFormat {
     return binaryMode;
   }
 
-  /**
-   * Returns whether an encoded value in a VARCHAR or an ARRAY is read as its JSON, as in e39a200f.
-   */
-  boolean keepsEncodedText() {
-    return table.getHasFormerValues();
-  }
-
   String getOptionPrefix() {
     return optionPrefix;
   }

@@ -58,7 +58,7 @@ final class FieldConverter {
   private final @Nullable JsonDecoder nestedDecoder;
   private final @Nullable FieldConverter elementConverter;
   private final Optional<String> binaryMode;
-  private final boolean keepsEncodedText;
+
   private FieldEncoding encoding;
   private boolean lacksPlaceholder;
 
@@ -69,10 +69,10 @@ final class FieldConverter {
     binaryMode = format.findBinaryMode();
     columnName = column.name();
     type = column.type();
-    keepsEncodedText = format.keepsEncodedText();
+
     lacksPlaceholder = encoding.lacksPlaceholder(type);
     elementConverter =
-        type.kind() == TypeKind.ARRAY && !keepsEncodedText
+        type.kind() == TypeKind.ARRAY
             ? new FieldConverter(
                 new Field(column.name(), type.fields().getFirst().type()),
                 sink.listChildren().getFirst(),
@@ -164,9 +164,7 @@ final class FieldConverter {
   }
 
   private void convertUnquoted(byte[] bytes, int start, int end) {
-    if (type.kind() == TypeKind.VARCHAR && keepsEncodedText) {
-      sink.writeStoredBytes(bytes, start, end);
-    } else if (type.kind() == TypeKind.VARCHAR) {
+    if (type.kind() == TypeKind.VARCHAR) {
       convertToText(bytes, start, end);
     } else if (elementConverter != null && bytes[start] == '[') {
       convertArray(elementConverter, bytes, start);
@@ -242,7 +240,7 @@ final class FieldConverter {
 
   private void convertString(byte[] bytes, int start, int end) {
     if (type.kind() == TypeKind.VARCHAR
-        && (keepsEncodedText || encoding.decimalForm() != FieldEncoding.DecimalForm.BASE64)) {
+        && encoding.decimalForm() != FieldEncoding.DecimalForm.BASE64) {
       sink.writeStoredBytes(bytes, start, end);
     } else if (type.kind() == TypeKind.VARBINARY) {
       convertBinary(bytes, start, end);

@@ -62,7 +62,7 @@ final class FieldReader {
 
   private Object getDefaultObject() {
     boolean isText = sink.getType().kind() == TypeKind.VARCHAR;
-    boolean isUnsigned = UNSIGNED_TYPES.contains(field.getType()) && !sink.hasFormerValues();
+    boolean isUnsigned = UNSIGNED_TYPES.contains(field.getType());
     return switch (field.getDefaultValue()) {
       case EnumValueDescriptor constant ->
           isText ? constant.getName() : (Object) constant.getNumber();

@@ -152,7 +152,6 @@ public final class ProtobufFormat implements RecordFormat {
     private final MessageReader reader;
     private final MessageIndexes messageIndexes;
     private final BinaryInput input = new BinaryInput();
-    private final boolean hasFormerValues = options.hasFormerValues();
 
     /** Each supplies a schema's top-level messages, or throws why its records are malformed. */
     private final @Nullable SchemaCache<Supplier<List<String>>> schemas =
@@ -170,7 +169,7 @@ public final class ProtobufFormat implements RecordFormat {
             .orElse(null);
 
     Decoder(Descriptor type, List<Field> columns) {
-      super(columns, options.hasFormerValues());
+      super(columns);
       messageIndexes = new MessageIndexes(type, mapEntryKey, countsMapEntries);
       reader = new MessageReader(type, columns, getSinks(), readsDefaults, readsDefaults);
     }
@@ -192,7 +191,7 @@ public final class ProtobufFormat implements RecordFormat {
             input, schemas == null ? null : schemas.getValue(bytes, start).get());
       }
       // Without a registry, only the fields can reveal a message of another file.
-      reader.setChecksUnreadFields(hasHeader && schemas == null && !hasFormerValues);
+      reader.setChecksUnreadFields(hasHeader && schemas == null);
       reader.startMessage();
       reader.readFields(input);
       reader.finishMessage();

@@ -16,12 +16,9 @@ public abstract class SequentialDecoder implements RecordDecoder {
   private final List<ValueSink> sinks;
 
   protected SequentialDecoder(List<Field> columns) {
-    this(columns, false);
-  }
 
-  protected SequentialDecoder(List<Field> columns, boolean hasFormerValues) {
     batch = new BatchParser(columns);
-    sinks = ValueSink.createSinks(batch, hasFormerValues);
+    sinks = ValueSink.createSinks(batch);
   }
 
   protected final List<ValueSink> getSinks() {

@@ -53,7 +53,6 @@ public final class ValueSink {
   /** Whether a value follows the earlier ones, instead of replacing them. */
   private final boolean isElement;
 
-  private final boolean hasFormerValues;
   private final ValueSink[] children;
   private final ByteWriter content = new ByteWriter(0);
   private final Map<byte[], byte[]> entries = new TreeMap<>(Arrays::compareUnsigned);
@@ -65,9 +64,8 @@ public final class ValueSink {
       DataType type,
       BatchParser batch,
       @Nullable ColumnParser column,
-      boolean isElement,
-      boolean hasFormerValues) {
-    this.hasFormerValues = hasFormerValues;
+      boolean isElement) {
+
     this.columnName = columnName;
     this.type = type;
     this.batch = batch;
@@ -81,34 +79,19 @@ public final class ValueSink {
             .map(
                 field ->
                     new ValueSink(
-                        columnName,
-                        field.type(),
-                        batch,
-                        null,
-                        type.kind() == TypeKind.ARRAY,
-                        hasFormerValues))
+                        columnName, field.type(), batch, null, type.kind() == TypeKind.ARRAY))
             .toArray(ValueSink[]::new);
   }
 
   /** Returns a sink for each column of the current row of {@code batch}. */
-  public static List<ValueSink> createSinks(BatchParser batch, boolean hasFormerValues) {
+  public static List<ValueSink> createSinks(BatchParser batch) {
     return IntStream.range(0, batch.getColumnCount())
         .mapToObj(batch::getColumn)
         .map(
             column ->
                 new ValueSink(
-                    column.getColumn().name(),
-                    column.getColumn().type(),
-                    batch,
-                    column,
-                    false,
-                    hasFormerValues))
+                    column.getColumn().name(), column.getColumn().type(), batch, column, false))
         .toList();
-  }
-
-  /** See {@code TableOptions.hasFormerValues}. */
-  public boolean hasFormerValues() {
-    return hasFormerValues;
   }
 
   public DataType getType() {

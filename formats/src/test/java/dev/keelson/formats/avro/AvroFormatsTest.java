@@ -178,14 +178,6 @@ class AvroFormatsTest {
                 assertThat(row)
                     .isEqualTo(List.of(16777216f, "30313233-3435-3637-3839-616263646566")),
             error -> assertThat(error).asString().contains("16777217"));
-    assertThat(
-            TestRecords.decodeRecords(
-                AvroFormats.parsePlainFormat(
-                    TestRecords.createOptions(true, "schema", text), "", columns, Set.of()),
-                columns,
-                List.of(encodeRecord(schema, 1L, code))))
-        .as("the values of e39a200f")
-        .containsExactly(List.of(1f, "0123456789abcdef"));
   }
 
   @Test

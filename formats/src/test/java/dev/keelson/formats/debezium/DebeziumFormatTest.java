@@ -179,10 +179,8 @@ class DebeziumFormatTest {
         .isEqualTo(HexFormat.of().parseHex("deadbeef"));
   }
 
-  @ParameterizedTest
-  @CsvSource({"false, 2027-01-04, 2.58", "true, 20822, AQI="})
-  void batchJobOfEarlierReleaseKeepsEncodedText(
-      boolean hasFormerValues, String expectedDate, String expectedDecimal) {
+  @Test
+  void decodesEncodedValuesOfVarcharColumns() {
     List<Field> columns =
         List.of(new Field("day", DataType.VARCHAR), new Field("fee", DataType.VARCHAR));
     String record =
@@ -191,35 +189,10 @@ class DebeziumFormatTest {
         {"field":"fee","type":"bytes","name":"org.apache.kafka.connect.data.Decimal","parameters":{"scale":"2"}}]}]},
         "payload":{"op":"c","after":{"day":20822,"fee":"AQI="}}}""";
     RecordFormat format =
-        new DebeziumFormat(
-            TestRecords.createOptions(),
-            "",
-            TableDefinition.newBuilder().setHasFormerValues(hasFormerValues).build());
+        new DebeziumFormat(TestRecords.createOptions(), "", TableDefinition.getDefaultInstance());
 
     assertThat(TestRecords.decodeRecords(format, columns, List.of(record.getBytes(UTF_8))))
-        .containsExactly(List.of(expectedDate, expectedDecimal));
-  }
-
-  @Test
-  void batchJobOfEarlierReleaseKeepsEncodedArrayElements() {
-    List<Field> columns =
-        List.of(
-            new Field("days", createArrayType(DataType.VARCHAR)),
-            new Field("fees", createArrayType(DataType.ofDecimal(10, 2))));
-    String record =
-        """
-        {"schema":{"fields":[{"field":"after","fields":[
-        {"field":"days","type":"array","items":{"type":"int32","name":"io.debezium.time.Date"}},
-        {"field":"fees","type":"array","items":{"type":"bytes","name":"org.apache.kafka.connect.data.Decimal","parameters":{"scale":"2"}}}]}]},
-        "payload":{"op":"c","after":{"days":[20822],"fees":["1234"]}}}""";
-    RecordFormat format =
-        new DebeziumFormat(
-            TestRecords.createOptions(),
-            "",
-            TableDefinition.newBuilder().setHasFormerValues(true).build());
-
-    assertThat(TestRecords.decodeRecords(format, columns, List.of(record.getBytes(UTF_8))))
-        .containsExactly(List.of(List.of("20822"), List.of(new BigDecimal("1234.00"))));
+        .containsExactly(List.of("2027-01-04", "2.58"));
   }
 
   private static DataType createArrayType(DataType elementType) {

@@ -261,23 +261,6 @@ message_type {
                 columns,
                 List.of(group.toByteArray())))
         .containsExactly(List.of(4294967295L, new BigDecimal("18446744073709551615")));
-    List<Field> smallColumn = columns.subList(0, 1);
-    RecordFormat formerFormat =
-        new ProtobufFormat(
-            TestRecords.createOptions(
-                true,
-                "message-class-name",
-                "Fee",
-                "descriptor-file",
-                descriptors.toString(),
-                "read-default-values",
-                "true"),
-            "",
-            smallColumn,
-            new ObjectStores(Map.of()));
-    assertThat(TestRecords.decodeRecords(formerFormat, smallColumn, List.of(group.toByteArray())))
-        .as("the value of e39a200f")
-        .containsExactly(List.of(-1L));
   }
 
   @Test

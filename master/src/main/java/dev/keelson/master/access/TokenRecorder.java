@@ -3,8 +3,6 @@ package dev.keelson.master.access;
 import com.google.common.cache.CacheBuilder;
 import dev.keelson.master.commit.LeaderContext;
 import dev.keelson.master.state.JobRecords;
-import dev.keelson.master.state.ReplicatedState;
-import dev.keelson.planner.access.Users;
 import dev.keelson.protocol.client.UserIdentity;
 import dev.keelson.protocol.log.JobRecord;
 import dev.keelson.protocol.log.LatestToken;
@@ -18,7 +16,7 @@ import java.util.stream.Stream;
  * token is the only evidence that the identity provider has removed a role. Thread-safe.
  */
 public final class TokenRecorder {
-  private static final int MIN_PROTOCOL_VERSION = 7;
+
   private static final int MAX_SEEN_TOKEN_COUNT = 10_000;
 
   /** A token that was irrelevant at its first use is logged once its user has a stored token. */
@@ -36,23 +34,9 @@ public final class TokenRecorder {
     this.context = context;
   }
 
-  private static boolean isActive(ReplicatedState state) {
-    return state.getCluster().getProtocolVersion() >= MIN_PROTOCOL_VERSION;
-  }
-
-  /**
-   * Returns {@code user} as a stream job's submission stores it, which also records the token. A
-   * follower passes no more than this to a leader, which may be of e39a200f.
-   */
-  public static UserIdentity createStreamUser(ReplicatedState state, UserIdentity user) {
-    return isActive(state) ? user : Users.removeIssueTime(user);
-  }
-
   /** Does not block. If the record is lost, the next leader logs the token at its next use. */
   public void recordToken(UserIdentity token) {
-    if (!isActive(context.state())) {
-      return;
-    }
+
     boolean isStored = context.state().getUsers().findLatestToken(token.getName()).isPresent();
     if (token.hasIssueTimeMillis()
         ? seenTokens.add(new SeenToken(token, isStored)) && (isStored || followsStreamJob(token))

@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class ViewInputRecorder {
   private static final Logger logger = LoggerFactory.getLogger(ViewInputRecorder.class);
-  private static final int MIN_PROTOCOL_VERSION = 7;
+
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
 
   /** The interval between attempts at a view that is unreadable. */
@@ -49,8 +49,7 @@ public final class ViewInputRecorder {
       for (long pollCount = 1; ; pollCount++) {
         CatalogSnapshot catalog = context.state().getCatalog().getSnapshot();
         boolean isRetry = pollCount % POLLS_PER_RETRY == 0;
-        if (context.state().getCluster().getProtocolVersion() >= MIN_PROTOCOL_VERSION
-            && (isRetry || !catalog.equals(checkedCatalog))) {
+        if (isRetry || !catalog.equals(checkedCatalog)) {
           recordViews(catalog, isRetry);
           checkedCatalog = catalog;
         }

@@ -49,7 +49,6 @@ public final class ViewMaintainer {
   private static final Logger logger = LoggerFactory.getLogger(ViewMaintainer.class);
   private static final long RETRY_DELAY_MILLIS = 5000;
   private static final int MAX_REFUSAL_COUNT = 3;
-  private static final int MIN_IMMEDIATE_FAILURE_PROTOCOL_VERSION = 7;
 
   /** Submits a job and returns its id. A repeated request id gives the same job. Blocks. */
   public interface Submitter {
@@ -272,8 +271,7 @@ public final class ViewMaintainer {
   private void logFailedJob(
       JobRecord predecessor, TableName name, UserIdentity owner, RuntimeException refusal) {
     String requestId = ViewRequests.formatFailureId(predecessor);
-    if (context.state().getCluster().getProtocolVersion() < MIN_IMMEDIATE_FAILURE_PROTOCOL_VERSION
-        || context.state().getJobs().findJobByRequestId(requestId).isPresent()) {
+    if (context.state().getJobs().findJobByRequestId(requestId).isPresent()) {
       return;
     }
     Submission.Builder submission =

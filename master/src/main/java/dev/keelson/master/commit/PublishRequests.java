@@ -24,7 +24,6 @@ import java.util.stream.Stream;
 
 /** Creates the requests for publishers. Blocks if a commit's content is in storage. */
 public final class PublishRequests {
-  private static final int MIN_SHARED_SINK_PROTOCOL_VERSION = 7;
 
   private PublishRequests() {}
 
@@ -291,9 +290,7 @@ public final class PublishRequests {
               .toString());
     }
     // Each fill of a view begins a chain of jobs, and all of them write its dead-letter table.
-    if (submission.hasViewJob()
-        && submission.getHasDeadLetterSink()
-        && context.state().getCluster().getProtocolVersion() >= MIN_SHARED_SINK_PROTOCOL_VERSION) {
+    if (submission.hasViewJob() && submission.getHasDeadLetterSink()) {
       request.getSinksBuilderList().getLast().setAllowsOtherStreams(true);
     }
     submission

@@ -9,9 +9,8 @@ import dev.keelson.master.raft.LeadershipLostException;
 import dev.keelson.master.state.BlobStore;
 import dev.keelson.master.state.DeferredSubmission;
 import dev.keelson.master.state.JobRecords;
-import dev.keelson.planner.migration.ResumeMarker;
-import dev.keelson.planner.migration.StoredBatchPlan;
 import dev.keelson.planner.migration.StoredJob;
+import dev.keelson.planner.migration.StoredPlans;
 import dev.keelson.planner.migration.StoredSinkLoops;
 import dev.keelson.protocol.control.AttemptFailure;
 import dev.keelson.protocol.control.SchedulerDecision;
@@ -130,7 +129,7 @@ public final class JobManager {
   }
 
   private JobPlan readPlan(JobRecord job) {
-    return ResumeMarker.removeMarker(
+    return StoredPlans.removeMarkers(
         context
             .blobs()
             .takePrefetchedBlob(job.getSubmission().getPlan(), JobPlan.class, JobPlan.parser()));
@@ -156,18 +155,13 @@ public final class JobManager {
 
   private BatchJobManager.BatchJob readBatchJob(JobRecord job) {
     BlobStore blobs = context.blobs();
-    StoredBatchPlan stored =
-        new StoredBatchPlan(
-                readPlan(job),
-                BackgroundThreads.mapConcurrently(
-                    "plan-read",
-                    MAX_CONCURRENT_READ_COUNT,
-                    job.getPlanStepsList(),
-                    step -> blobs.takePrefetchedBlob(step, PlanStep.class, PlanStep.parser())))
-            .upgradePlan(job.getSubmission());
     return new BatchJobManager.BatchJob(
-        stored.plan(),
-        stored.steps(),
+        StoredPlans.selectBatchKernels(readPlan(job), job.getSubmission()),
+        BackgroundThreads.mapConcurrently(
+            "plan-read",
+            MAX_CONCURRENT_READ_COUNT,
+            job.getPlanStepsList(),
+            step -> blobs.takePrefetchedBlob(step, PlanStep.class, PlanStep.parser())),
         job.getSchedulerDecisionsList().stream()
             .map(decision -> blobs.readBlob(decision, SchedulerDecision.parser()))
             .toList());

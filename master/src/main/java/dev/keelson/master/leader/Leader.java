@@ -13,6 +13,7 @@ import dev.keelson.master.garbage.LogRollbackDetector;
 import dev.keelson.master.planning.PlanningSupervisor;
 import dev.keelson.master.raft.LeadershipLostException;
 import dev.keelson.master.result.ResultReader;
+import dev.keelson.protocol.transport.ProtocolVersion;
 import dev.keelson.protocol.transport.Transport;
 import java.time.Duration;
 import java.util.List;
@@ -135,6 +136,10 @@ public final class Leader {
 
   private void runMainLoop() throws InterruptedException {
     long startMillis = loop.getNowMillis();
+    if (context.state().getCluster().getProtocolVersion() < ProtocolVersion.CURRENT) {
+      // Waits for the record of the protocol version, which restarts the live batch jobs.
+      context.log().confirmLeadership();
+    }
     jobs.recoverJobs();
     long recoveryMillis = loop.getNowMillis() - startMillis;
     loop.execute(

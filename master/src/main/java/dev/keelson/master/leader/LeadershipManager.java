@@ -6,23 +6,20 @@ import dev.keelson.master.commit.PinnedTables;
 import dev.keelson.master.commit.WaitCauses;
 import dev.keelson.master.raft.LeaderLog;
 import dev.keelson.master.raft.LeadershipListener;
-import dev.keelson.master.raft.ReplicatedLog;
 import dev.keelson.master.state.BlobStore;
 import dev.keelson.master.state.DecisionLog;
 import dev.keelson.master.state.EncryptionKey;
 import dev.keelson.master.state.ReplicatedState;
 import dev.keelson.protocol.log.LeaderDescriptor;
 import dev.keelson.protocol.log.LogRecord;
-import dev.keelson.protocol.transport.ProtocolVersions;
+import dev.keelson.protocol.transport.ProtocolVersion;
 import dev.keelson.protocol.transport.Transport;
 import dev.keelson.spi.ConnectorContext;
 import dev.keelson.spi.ConnectorRegistry;
-import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,8 +40,6 @@ public final class LeadershipManager implements LeadershipListener, AutoCloseabl
   private final CompletableFuture<Void> termination;
   private volatile LeaderDescriptor descriptor = LeaderDescriptor.getDefaultInstance();
   private volatile @Nullable Leader leader;
-  private volatile Consumer<DecisionLog> upgradeMonitor = _ -> {};
-  private volatile @Nullable Thread upgradeThread;
 
   /** {@code termination} fails when the log does. */
   public LeadershipManager(
@@ -78,12 +73,6 @@ public final class LeadershipManager implements LeadershipListener, AutoCloseabl
     descriptor = newDescriptor;
   }
 
-  /** Makes each leader activate this release's protocol version; see {@link UpgradeMonitor}. */
-  public void enableUpgrades(ReplicatedLog masters, Duration activationDelay) {
-    upgradeMonitor =
-        log -> new UpgradeMonitor(masters, gateway, log).runUntilActivated(activationDelay);
-  }
-
   public Optional<Leader> findLeader() {
     return Optional.ofNullable(leader);
   }
@@ -101,7 +90,7 @@ public final class LeadershipManager implements LeadershipListener, AutoCloseabl
       leaderLog.close();
       return;
     }
-    boolean isNewCluster = state.getCluster().getLeader().getSerializedSize() == 0;
+
     PinnedTables pinnedTables = new PinnedTables(state, InstantSource.system());
     LeaderContext context =
         new LeaderContext(
@@ -114,9 +103,9 @@ public final class LeadershipManager implements LeadershipListener, AutoCloseabl
             pinnedTables,
             new WaitCauses(),
             new JobIds(clusterId));
-    if (isNewCluster) {
-      // It has no earlier release to go back to.
-      log.startAppend(LogRecord.newBuilder().setProtocolVersion(ProtocolVersions.CURRENT.max()));
+    if (state.getCluster().getProtocolVersion() < ProtocolVersion.CURRENT) {
+      // A master of an earlier release stops at this record, so it reads none of the later ones.
+      log.startAppend(LogRecord.newBuilder().setProtocolVersion(ProtocolVersion.CURRENT));
     }
     log.startAppend(
         LogRecord.newBuilder()
@@ -128,13 +117,6 @@ public final class LeadershipManager implements LeadershipListener, AutoCloseabl
     newLeader.start();
     leader = newLeader;
     gateway.beginEpoch(newLeader.getWorkerReceiver());
-    if (!isNewCluster && state.getCluster().getProtocolVersion() < ProtocolVersions.CURRENT.max()) {
-      upgradeThread =
-          Thread.ofPlatform()
-              .name("leader-upgrade")
-              .daemon()
-              .start(() -> upgradeMonitor.accept(log));
-    }
   }
 
   @Override
@@ -142,7 +124,7 @@ public final class LeadershipManager implements LeadershipListener, AutoCloseabl
     Optional<Leader> previous = findLeader();
     leader = null;
     previous.ifPresent(Leader::stop);
-    Optional.ofNullable(upgradeThread).ifPresent(Thread::interrupt);
+
     gateway.endEpoch();
     storageVerifier.endEpoch();
   }

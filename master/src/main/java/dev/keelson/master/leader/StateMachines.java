@@ -45,7 +45,7 @@ record StateMachines(
         slowWorkers,
         new BatchScheduler(
             epoch, registry, slowWorkers, leaderSettings.groups(), loop.getNowMillis()),
-        new StreamCoordinator(epoch, context.state().getCluster()::getProtocolVersion),
+        new StreamCoordinator(epoch),
         new CommitCoordinator(context.state().getJobs().listJobs(), loop.getNowMillis()));
   }
 }

@@ -26,7 +26,7 @@ import dev.keelson.master.stream.resume.ResumeCompatibility;
 import dev.keelson.master.stream.resume.ResumedStream;
 import dev.keelson.master.stream.resume.StateTransfer;
 import dev.keelson.master.stream.resume.SuccessorPlanner;
-import dev.keelson.planner.migration.ResumeMarker;
+import dev.keelson.planner.migration.StoredPlans;
 import dev.keelson.planner.state.FiniteRead;
 import dev.keelson.planner.state.StateDescriber;
 import dev.keelson.protocol.control.StreamCheckpoint;
@@ -205,7 +205,7 @@ final class StreamAdmission {
         .flatMap(
             submission ->
                 context.blobs().readBlobIfDecryptable(submission.getPlan(), JobPlan.parser()))
-        .map(ResumeMarker::removeMarker);
+        .map(StoredPlans::removeMarkers);
   }
 
   /**

@@ -18,7 +18,6 @@ import dev.keelson.master.stream.StreamCoordinator;
 import dev.keelson.master.stream.StreamJobDefinition;
 import dev.keelson.master.stream.StreamJobStatus;
 import dev.keelson.master.stream.VersionRanges;
-import dev.keelson.planner.migration.MixedReleases;
 import dev.keelson.protocol.FailureCodec;
 import dev.keelson.protocol.control.MasterMessage;
 import dev.keelson.protocol.control.StreamCheckpoint;
@@ -111,11 +110,7 @@ final class StreamJobManager {
   synchronized void addJob(
       JobRecord job, JobPlan plan, StreamCheckpoint checkpoint, boolean isRecovered) {
     String jobId = job.getJobId();
-    JobPlan deployedPlan =
-        MixedReleases.excludePreviousWorkers(
-            applyFreshness(StoredStreams.createDeployedPlan(job, plan, checkpoint)),
-            checkpoint,
-            context.state().getCluster().getProtocolVersion());
+    JobPlan deployedPlan = applyFreshness(StoredStreams.createDeployedPlan(job, plan, checkpoint));
     String directory = context.connectorContext().getJobDirectory(jobId);
     long publishedCheckpointId = checkpoint.getCheckpointId() - job.getPendingCommitsCount();
     ManagedJob managedJob = new ManagedJob();

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import dev.keelson.api.client.SubmitJobRequest;
-import dev.keelson.master.access.TokenRecorder;
 import dev.keelson.master.admission.ResourceGroup;
 import dev.keelson.master.catalog.WarehouseLocation;
 import dev.keelson.master.commit.LeaderContext;
@@ -27,7 +26,6 @@ import dev.keelson.planner.Session;
 import dev.keelson.planner.access.Users;
 import dev.keelson.planner.catalog.Catalog;
 import dev.keelson.planner.job.PlanCache;
-import dev.keelson.planner.migration.MixedReleases;
 import dev.keelson.planner.migration.StoredJob;
 import dev.keelson.protocol.control.StreamCheckpoint;
 import dev.keelson.protocol.log.BatchCommit;
@@ -148,8 +146,7 @@ final class SubmissionPlanner {
             new Catalog(
                 context.state().getCatalog().getSnapshot(),
                 context.blobs().getKey(),
-                Optional.of(WarehouseLocation.resolveWarehouse(context))),
-            context.state().getCluster().getProtocolVersion());
+                Optional.of(WarehouseLocation.resolveWarehouse(context))));
     PlannedResume resume =
         request.resumeJobId() == null
             ? null
@@ -169,9 +166,7 @@ final class SubmissionPlanner {
     }
     plan = plan.toBuilder().clearCatalogTransaction().build();
     if (!plan.hasStream()) {
-      plan =
-          MixedReleases.selectBatchRelease(
-              addRandomSeed(plan), context.state().getCluster().getProtocolVersion());
+      plan = addRandomSeed(plan);
     }
     PlanSizes.checkPlan(plan, shape.map(ClusterShape::workerCount).orElse(1));
     // Without a step, the plan of a scan with a manifest would not show its size.
@@ -198,7 +193,7 @@ final class SubmissionPlanner {
     if (!requester.user().equals(Users.UNNAMED)) {
       submission.setUser(
           plan.hasStream()
-              ? TokenRecorder.createStreamUser(context.state(), requester.user())
+              ? requester.user()
               : requester.user().toBuilder().clearRoleNames().clearIssueTimeMillis().build());
     }
     if (plan.hasViewJob()) {
@@ -406,12 +401,8 @@ final class SubmissionPlanner {
         plan.hasStream()
             ? BlobStore.MAX_RETAINED_INLINE_BYTES
             : BlobStore.MAX_TRANSIENT_INLINE_BYTES;
-    JobPlan storedPlan =
-        MixedReleases.markStoredPlan(
-            plan,
-            submission.getSuppressedChangeIdsList(),
-            context.state().getCluster().getProtocolVersion());
-    submission.setPlan(context.blobs().writeEncryptedBlob(jobId, storedPlan, maxInlineBytes));
+
+    submission.setPlan(context.blobs().writeEncryptedBlob(jobId, plan, maxInlineBytes));
     steps.forEach(step -> submission.addPlanSteps(context.blobs().writeEncryptedBlob(jobId, step)));
   }
 

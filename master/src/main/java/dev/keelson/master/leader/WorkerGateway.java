@@ -48,7 +48,6 @@ public final class WorkerGateway {
   private final Set<Connection> heartbeatConnections = ConcurrentHashMap.newKeySet();
   private final Set<Connection> controlConnections = ConcurrentHashMap.newKeySet();
   private volatile @Nullable Receiver receiver;
-  private volatile int minProtocolVersion;
 
   public WorkerGateway(ReplicatedState state, String storageUri) {
     this.storageUri = storageUri;
@@ -64,22 +63,9 @@ public final class WorkerGateway {
   /** Closes all connections, so that the workers look for the next leader. */
   void endEpoch() {
     receiver = null;
-    minProtocolVersion = 0;
+
     controlConnections.forEach(Connection::close);
     heartbeatConnections.forEach(Connection::close);
-  }
-
-  public boolean hasWorkerBefore(int protocolVersion) {
-    return controlConnections.stream()
-        .anyMatch(connection -> connection.getPeerProtocolVersion() < protocolVersion);
-  }
-
-  /** Keeps the workers that lack {@code protocolVersion} out of the rest of this epoch. */
-  public void requireProtocolVersion(int protocolVersion) {
-    minProtocolVersion = protocolVersion;
-    controlConnections.stream()
-        .filter(connection -> connection.getPeerProtocolVersion() < protocolVersion)
-        .forEach(Connection::close);
   }
 
   private void sendReply(Connection connection, @Nullable Receiver current, Heartbeat heartbeat) {
@@ -120,9 +106,7 @@ public final class WorkerGateway {
       // In this order, either endEpoch sees the connection or this method sees the end.
       controlConnections.add(connection);
       Receiver owner = receiver;
-      if (owner == null
-          || connection.getPeerProtocolVersion()
-              < Math.max(minProtocolVersion, state.getCluster().getProtocolVersion())) {
+      if (owner == null) {
         connection.close();
       } else {
         target = owner.core().acceptConnection(new ConnectionChannel(connection));

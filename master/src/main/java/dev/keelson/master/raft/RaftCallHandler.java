@@ -5,7 +5,6 @@ import dev.keelson.protocol.raft.RaftCall;
 import dev.keelson.protocol.transport.Connection;
 import dev.keelson.protocol.transport.FrameHandler;
 import dev.keelson.protocol.transport.NodeAddress;
-import dev.keelson.protocol.transport.ProtocolVersions;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -76,7 +75,6 @@ final class RaftCallHandler implements FrameHandler<RaftCall> {
     return switch (method) {
       case GET_POSITION ->
           member.createPositionReport().toBuilder()
-              .setMaxProtocolVersion(ProtocolVersions.CURRENT.max())
               .setRestUrl(restUrl)
               .setHearsWorkers(workerReachability.hasStableContact())
               .setReachesStorage(storageReachability.hasStableContact())

@@ -201,20 +201,6 @@ public final class ReplicatedLog implements AutoCloseable {
     }
   }
 
-  /** Returns whether every member answers, and has {@code version}. Blocks. */
-  public boolean supportsProtocolVersion(int version) {
-    return getMembers().stream()
-        .filter(other -> !other.nodeId().equals(nodeId))
-        .allMatch(
-            other ->
-                peers
-                    .requestPosition(other)
-                    .handle(
-                        (report, error) ->
-                            error == null && report.getMaxProtocolVersion() >= version)
-                    .join());
-  }
-
   public void announceRestUrl(String url) {
     callHandler.setRestUrl(url);
     restUrlsByNodeId.put(nodeId, url);

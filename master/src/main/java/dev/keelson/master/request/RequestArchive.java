@@ -27,13 +27,11 @@ import org.slf4j.LoggerFactory;
  *
  * <p>The ids are in a {@link RequestPackStore}. A load key has an object of its own, which is never
  * deleted, because a cluster of any release that imports this one's catalog reads that object. So
- * has an id that was archived before {@link #MIN_PACK_PROTOCOL_VERSION}.
+ * has an id that was archived before protocol version 7.
  */
 public final class RequestArchive {
   // Bounds the record of one call.
   private static final int MAX_BATCH_SIZE = 1000;
-
-  private static final int MIN_PACK_PROTOCOL_VERSION = 7;
 
   private static final Logger logger = LoggerFactory.getLogger(RequestArchive.class);
 
@@ -56,10 +54,9 @@ public final class RequestArchive {
       return;
     }
     ObjectStore store = context.connectorContext().objectStore();
-    boolean allowsPacks =
-        context.state().getCluster().getProtocolVersion() >= MIN_PACK_PROTOCOL_VERSION;
+
     Predicate<ExpiredRequest> isPacked =
-        request -> allowsPacks && !RequestStore.isLoadRequestId(request.getRequestId());
+        request -> !RequestStore.isLoadRequestId(request.getRequestId());
     ParallelRequests.runInParallel(
         requests.stream().filter(isPacked.negate()).toList(),
         request ->
@@ -76,7 +73,7 @@ public final class RequestArchive {
             LogRecord.newBuilder()
                 .setArchivedRequests(
                     ArchivedRequests.newBuilder()
-                        .setAllowsLaterFilter(allowsPacks)
+                        .setAllowsLaterFilter(true)
                         .addAllRequestIds(
                             Lists.transform(requests, ExpiredRequest::getRequestId))));
   }

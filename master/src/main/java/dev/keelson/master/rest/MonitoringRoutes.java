@@ -13,7 +13,7 @@ import dev.keelson.protocol.http.MetricsPage;
 import dev.keelson.protocol.http.Role;
 import dev.keelson.protocol.http.ServerResponse;
 import dev.keelson.protocol.log.JobRecord;
-import dev.keelson.protocol.transport.ProtocolVersions;
+import dev.keelson.protocol.transport.ProtocolVersion;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -82,7 +82,7 @@ final class MonitoringRoutes {
     page.addGauge(
         "keelson_max_protocol_version",
         "The protocol version of this master's release",
-        ProtocolVersions.CURRENT.max());
+        ProtocolVersion.CURRENT);
     page.addGauge(
         "keelson_garbage_entries",
         "Logged garbage that awaits its last sweep",

@@ -46,8 +46,6 @@ public final class BlobStore {
   private static final int MIN_COMPRESSED_BYTES = 16 << 10;
   private static final int MAX_COMPRESSED_BYTES = 4 << 20;
 
-  private static final int MIN_CHECKPOINT_KEY_PROTOCOL_VERSION = 7;
-
   private final ObjectStore objectStore;
   private final String storageUri;
   private final EncryptionKey key;
@@ -78,9 +76,7 @@ public final class BlobStore {
   /** Stores a stream's checkpoint, whose rows, state and statistics can have cell values. */
   public Blob writeCheckpoint(
       String jobId, StreamCheckpoint checkpoint, int maxInlineBytes, ClusterStore cluster) {
-    if (cluster.getProtocolVersion() < MIN_CHECKPOINT_KEY_PROTOCOL_VERSION) {
-      return writeBlob(jobId, checkpoint, maxInlineBytes);
-    }
+
     EncryptionKey checkpointKey = checkpointKeys.getStoredCurrentKey(cluster.getStorage());
     return writeContent(jobId, checkpointKey.encryptBytes(checkpoint.toByteArray()), maxInlineBytes)
         .setIsEncrypted(true)

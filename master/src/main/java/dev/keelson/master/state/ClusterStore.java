@@ -8,7 +8,7 @@ import dev.keelson.protocol.log.LeaderDescriptor;
 import dev.keelson.protocol.log.LogRecord;
 import dev.keelson.protocol.log.MasterReplacement;
 import dev.keelson.protocol.log.StateSnapshot;
-import dev.keelson.protocol.transport.ProtocolVersions;
+import dev.keelson.protocol.transport.ProtocolVersion;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashMap;
@@ -25,9 +25,9 @@ public final class ClusterStore implements StateComponent {
   private LeaderDescriptor leader = LeaderDescriptor.getDefaultInstance();
   private volatile StorageIdentity storage = StorageIdentity.getDefaultInstance();
   private final Deque<EpochProgress> epochs = new ArrayDeque<>();
-  private volatile int protocolVersion = ProtocolVersions.INITIAL_VERSION;
+  private volatile int protocolVersion = ProtocolVersion.INITIAL;
 
-  /** Returns the highest protocol version whose messages and formats the cluster may use. */
+  /** Returns the protocol version of the latest release that has led the cluster. */
   public int getProtocolVersion() {
     return protocolVersion;
   }
@@ -68,11 +68,11 @@ public final class ClusterStore implements StateComponent {
   }
 
   private void activateVersion(int version) {
-    if (version > ProtocolVersions.CURRENT.max()) {
+    if (version > ProtocolVersion.CURRENT) {
       throw new KeelsonException(
           ErrorCode.UNSUPPORTED,
-          "the cluster has activated protocol version %d; this release supports %s"
-              .formatted(version, ProtocolVersions.CURRENT));
+          "the cluster has activated protocol version %d; this release supports %d. A cluster cannot return to an earlier release; install the later one on this node"
+              .formatted(version, ProtocolVersion.CURRENT));
     }
     protocolVersion = Math.max(protocolVersion, version);
   }

@@ -194,6 +194,13 @@ public final class JobStore implements StateComponent {
         .forEach(job -> putJob(job.toBuilder().setMayHaveLostCommit(true).build()));
   }
 
+  /** Discards the steps that an earlier release has planned for the live batch jobs. */
+  synchronized void restartBatchJobs(LogRecord record) {
+    listUnfinishedJobs().stream()
+        .filter(job -> JobRecords.isLive(job) && !JobRecords.isStream(job))
+        .forEach(job -> putJob(JobTransitions.restartBatchJob(job, record)));
+  }
+
   private void archiveCommit(JobRecord job, Commit archived) {
     JobRecord.Builder next = job.toBuilder();
     Stream.concat(

@@ -191,6 +191,13 @@ final class JobTransitions {
     return next.build();
   }
 
+  /** Keeps the plan, which has the job's pinned inputs, its submission time and its random seed. */
+  static JobRecord restartBatchJob(JobRecord job, LogRecord record) {
+    JobRecord.Builder next = job.toBuilder().clearPlanSteps().clearSchedulerDecisions();
+    addEvent(next, record, "INFO", "The cluster was upgraded, so the job runs all its tasks again");
+    return next.build();
+  }
+
   private static boolean isApplicable(JobRecord job, LogRecord record) {
     return switch (record.getKindCase()) {
       case COMMIT_DECISION ->

@@ -25,7 +25,10 @@ public final class ReplicatedState implements LogApplication {
   static final int FORMAT_VERSION = 5;
 
   private static final int MIN_FORMAT_VERSION = 2;
+
+  // The records of earlier protocol versions must have the effect that they had in their release.
   private static final int MIN_LOST_COMMIT_PROTOCOL_VERSION = 7;
+  private static final int MIN_BATCH_RESTART_PROTOCOL_VERSION = 8;
 
   private final SequenceCounter sequence = new SequenceCounter();
   private final ClusterStore cluster = new ClusterStore();
@@ -88,6 +91,10 @@ public final class ReplicatedState implements LogApplication {
         && CopiedLog.mayBeRaisedTerm(
             cluster.getLeader().getEpoch(), record.getLeader().getEpoch())) {
       jobs.markPossiblyCommittedJobs();
+    }
+    if (record.getProtocolVersion() >= MIN_BATCH_RESTART_PROTOCOL_VERSION
+        && record.getProtocolVersion() > cluster.getProtocolVersion()) {
+      jobs.restartBatchJobs(record);
     }
     components.forEach(component -> component.applyRecord(converted));
   }

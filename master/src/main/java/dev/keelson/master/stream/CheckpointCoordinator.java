@@ -9,7 +9,6 @@ import dev.keelson.protocol.control.StreamDeployment;
 import dev.keelson.protocol.control.TaskSnapshot;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.IntSupplier;
 
 /**
  * The checkpoints of one stream job, of which one is in progress at a time.
@@ -29,8 +28,6 @@ final class CheckpointCoordinator {
   /** A checkpoint may overlap the publication of its predecessor, but of no earlier one. */
   private static final int MAX_UNPUBLISHED_CHECKPOINT_COUNT = 2;
 
-  private static final int MIN_HELD_COMMIT_PROTOCOL_VERSION = 7;
-
   private sealed interface State {}
 
   private record Idle() implements State {}
@@ -46,7 +43,6 @@ final class CheckpointCoordinator {
   private final RecordLimitPolicy recordLimits;
   private final ProgressTracker progress;
   private final PublicationMonitor publications;
-  private final IntSupplier protocolVersion;
 
   private State state = new Idle();
   private StreamCheckpoint checkpoint;
@@ -61,13 +57,9 @@ final class CheckpointCoordinator {
   private boolean hasOverlappedPublication;
   private boolean canReleaseChanges;
 
-  CheckpointCoordinator(
-      StreamJobDefinition job,
-      PublicationMonitor publications,
-      IntSupplier protocolVersion,
-      long nowMillis) {
+  CheckpointCoordinator(StreamJobDefinition job, PublicationMonitor publications, long nowMillis) {
     this.publications = publications;
-    this.protocolVersion = protocolVersion;
+
     mayHaveInheritedBarrier = job.isRecovered();
     intervalMillis = job.plan().getStream().getSettings().getCheckpointIntervalMillis();
     assembler = new CheckpointAssembler(job);
@@ -200,9 +192,8 @@ final class CheckpointCoordinator {
                 checkpoint, publishedCheckpointId, execution, snapshots, recordLimit));
     hasOverlappedPublication = publications.endPolls() || mayHaveInheritedBarrier;
     mayHaveInheritedBarrier = false;
-    if (protocolVersion.getAsInt() >= MIN_HELD_COMMIT_PROTOCOL_VERSION
-        && VersionRanges.maySplitCommit(
-            checkpoint, snapshots, decision.checkpoint(), hasOverlappedPublication)) {
+    if (VersionRanges.maySplitCommit(
+        checkpoint, snapshots, decision.checkpoint(), hasOverlappedPublication)) {
       decision =
           decision.withCheckpoint(
               decision.checkpoint().toBuilder().setMaySplitCommit(true).build());

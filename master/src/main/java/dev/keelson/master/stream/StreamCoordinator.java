@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.IntSupplier;
 
 /**
  * Runs the stream jobs of one leader: places their tasks, starts and decides their checkpoints, and
@@ -27,14 +26,13 @@ public final class StreamCoordinator {
   public static final long TICK_MILLIS = 10;
 
   private final long epoch;
-  private final IntSupplier protocolVersion;
+
   private final WorkerPool workers = new WorkerPool();
   private final Map<String, StreamJob> jobs = new LinkedHashMap<>();
   private final List<StreamAction> actions = new ArrayList<>();
 
-  /** {@code protocolVersion} returns the active version of the cluster, and must not block. */
-  public StreamCoordinator(long epoch, IntSupplier protocolVersion) {
-    this.protocolVersion = protocolVersion;
+  public StreamCoordinator(long epoch) {
+
     this.epoch = epoch;
   }
 
@@ -43,14 +41,7 @@ public final class StreamCoordinator {
       StreamJobDefinition definition, PublicationMonitor publications, long nowMillis) {
     jobs.put(
         definition.jobId(),
-        new StreamJob(
-            definition,
-            publications,
-            epoch,
-            protocolVersion,
-            new WorkerPool(workers, definition.plan().getMinWorkerReleaseNumber()),
-            actions::add,
-            nowMillis));
+        new StreamJob(definition, publications, epoch, workers, actions::add, nowMillis));
   }
 
   /** Cancels the job's tasks and forgets the job. */

@@ -25,7 +25,6 @@ import java.util.OptionalDouble;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -85,7 +84,7 @@ final class StreamJob {
   private final StreamJobDefinition definition;
   private final StreamSettings settings;
   private final long epoch;
-  private final IntSupplier protocolVersion;
+
   private final WorkerPool workers;
   private final Consumer<StreamAction> actions;
   private final CheckpointCoordinator checkpoints;
@@ -134,14 +133,13 @@ final class StreamJob {
       StreamJobDefinition definition,
       PublicationMonitor publications,
       long epoch,
-      IntSupplier protocolVersion,
       WorkerPool workers,
       Consumer<StreamAction> actions,
       long nowMillis) {
     this.definition = definition;
     this.settings = definition.plan().getStream().getSettings();
     this.epoch = epoch;
-    this.protocolVersion = protocolVersion;
+
     this.workers = workers;
     this.actions = actions;
     this.restartPolicy = new RestartPolicy(definition.failures(), nowMillis);
@@ -149,8 +147,7 @@ final class StreamJob {
     usedWorkerIds.addAll(loggedFailures.getSilencedWorkerIdsList());
     this.spareWarmer = new SpareWarmer(workers, actions);
     this.sourceProgress = new SourceProgress(definition);
-    this.checkpoints =
-        new CheckpointCoordinator(definition, publications, protocolVersion, nowMillis);
+    this.checkpoints = new CheckpointCoordinator(definition, publications, nowMillis);
     checkpoints.getProgress().restoreRestartCount(loggedFailures.getRestartCount());
     this.parallelismPolicy =
         new ParallelismPolicy(settings, definition.checkpoint().getParallelism());
@@ -509,7 +506,7 @@ final class StreamJob {
     long durationMillis = nowMillis - workers.getUnhealthySinceMillis(slot);
     return switch (health) {
       case HEALTHY -> false;
-      case RESTARTED, STOPPED, OUTDATED -> true;
+      case RESTARTED, STOPPED -> true;
       case UNREGISTERED -> nowMillis >= adoptionDeadlineMillis;
       case DISCONNECTED -> durationMillis >= RECONNECTION_TIMEOUT_MILLIS;
       case SUSPECT ->
@@ -596,9 +593,7 @@ final class StreamJob {
   private StreamCommand.Builder createBarrierCommand() {
     return StreamCommand.newBuilder()
         .setBarrier(
-            checkpoints.createBarrier().toBuilder()
-                .setProtocolVersion(protocolVersion.getAsInt())
-                .setEndsWhenCaughtUp(endsWhenCaughtUp()));
+            checkpoints.createBarrier().toBuilder().setEndsWhenCaughtUp(endsWhenCaughtUp()));
   }
 
   private void broadcastCommand(Execution target, StreamCommand.Builder command) {
@@ -668,7 +663,7 @@ final class StreamJob {
       }
       return Optional.of(
           workers.getUsableSlotCount() == 0
-              ? "waiting for a worker" + (workers.hasOutdatedWorker() ? " of this release" : "")
+              ? "waiting for a worker"
               : lastRestartCause == null ? "starting" : "restarting because " + lastRestartCause);
     }
     if (!execution.isRunning()) {

@@ -29,31 +29,14 @@ final class WorkerPool {
     /** The worker has announced its exit, and has ended or become silent. */
     STOPPED,
     RESTARTED,
-    /** The worker's release would give the job other results. */
-    OUTDATED,
+
     DRAINING,
     SLOW
   }
 
-  private final Map<String, WorkerStatus> workers;
-  private final Map<String, Integer> reservedSlotCounts;
-  private final AtomicReference<Set<String>> reservedWorkerIds;
-  private final int minReleaseNumber;
-
-  WorkerPool() {
-    workers = new TreeMap<>();
-    reservedSlotCounts = new HashMap<>();
-    reservedWorkerIds = new AtomicReference<>(Set.of());
-    minReleaseNumber = 0;
-  }
-
-  /** Creates a view of {@code pool} in which the workers of earlier releases are not usable. */
-  WorkerPool(WorkerPool pool, int minReleaseNumber) {
-    workers = pool.workers;
-    reservedSlotCounts = pool.reservedSlotCounts;
-    reservedWorkerIds = pool.reservedWorkerIds;
-    this.minReleaseNumber = minReleaseNumber;
-  }
+  private final Map<String, WorkerStatus> workers = new TreeMap<>();
+  private final Map<String, Integer> reservedSlotCounts = new HashMap<>();
+  private final AtomicReference<Set<String>> reservedWorkerIds = new AtomicReference<>(Set.of());
 
   void updateWorker(WorkerStatus status) {
     workers.put(status.getWorkerId(), status);
@@ -80,11 +63,7 @@ final class WorkerPool {
     }
     return switch (worker.liveness()) {
       case RESPONSIVE ->
-          worker.descriptor().getReleaseNumber() < minReleaseNumber
-              ? Health.OUTDATED
-              : worker.isLeaving()
-                  ? Health.DRAINING
-                  : worker.isSlow() ? Health.SLOW : Health.HEALTHY;
+          worker.isLeaving() ? Health.DRAINING : worker.isSlow() ? Health.SLOW : Health.HEALTHY;
       case SILENT, SUSPECT, LOST_AFTER_SILENCE -> Health.SUSPECT;
       case DISCONNECTED, EXITED, LOST_AFTER_EXIT -> Health.DISCONNECTED;
     };
@@ -104,10 +83,6 @@ final class WorkerPool {
   boolean hasUsableWorkerOutside(Set<String> workerIds) {
     return listUsableWorkers().stream()
         .anyMatch(worker -> !workerIds.contains(worker.getWorkerId()));
-  }
-
-  boolean hasOutdatedWorker() {
-    return workers.values().stream().anyMatch(worker -> getHealth(worker) == Health.OUTDATED);
   }
 
   boolean isRegistered(String workerId) {

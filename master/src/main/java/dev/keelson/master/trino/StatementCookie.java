@@ -12,8 +12,6 @@ import java.security.MessageDigest;
  * depends only on the token, because the concurrent statements of a connection share its cookies.
  */
 final class StatementCookie {
-  /** A follower of an earlier protocol version does not forward the cookie. */
-  static final int MIN_PROTOCOL_VERSION = 7;
 
   private static final String PREFIX = "keelson-statement=";
   private static final int VALUE_LENGTH = 32;

@@ -7,7 +7,6 @@ import com.google.common.base.Utf8;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.master.access.Caller;
-import dev.keelson.master.access.TokenRecorder;
 import dev.keelson.master.leader.Leader;
 import dev.keelson.master.raft.LeadershipLostException;
 import dev.keelson.master.request.RequestRefusedException;
@@ -100,13 +99,13 @@ public final class StatementService implements AutoCloseable {
                 .setIssueTimeMillis(System.currentTimeMillis())
                 .setNeedsToken(request.findHeader("Authorization").isPresent())
                 .setGeneration(state.getRequests().getGeneration());
-        // A restarted master may not know the active protocol version yet, so each has a cookie.
+
         if (!ticket.getNeedsToken()) {
           findExtraToken(request)
               .ifPresent(token -> ticket.setCookie(StatementCookie.issueCookie(request, token)));
         }
         statements.describeStatement(statement, ticket);
-        ticket.getStatementBuilder().setUser(TokenRecorder.createStreamUser(state, user));
+        ticket.getStatementBuilder().setUser(user);
         response.setUnfinished("QUEUED", tickets.createPath(ticket.build()));
       }
     } catch (KeelsonException e) {
@@ -143,7 +142,7 @@ public final class StatementService implements AutoCloseable {
       String cause = "The masters have no leader";
       try {
         if (locator.findLocalLeader().orElse(null) instanceof Leader leader) {
-          // Unlike a follower, a leader has applied the record of the active protocol version.
+
           checkCredentials(request, ticket, tokenCheck);
           return serveRequest(leader, ticket, request, baseUrl);
         }
@@ -169,9 +168,7 @@ public final class StatementService implements AutoCloseable {
   private void checkCredentials(
       ServerRequest request, StatementTicket ticket, Supplier<Caller> tokenCheck) {
     boolean lacksCookie =
-        state.getCluster().getProtocolVersion() >= StatementCookie.MIN_PROTOCOL_VERSION
-            && !ticket.getCookie().isEmpty()
-            && !StatementCookie.hasCookie(request, ticket.getCookie());
+        !ticket.getCookie().isEmpty() && !StatementCookie.hasCookie(request, ticket.getCookie());
     if (ticket.getNeedsToken() || lacksCookie) {
       tokenCheck.get().checkOwnership(ticket.getUserName());
     }

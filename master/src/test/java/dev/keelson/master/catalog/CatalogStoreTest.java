@@ -346,8 +346,7 @@ class CatalogStoreTest {
   }
 
   @Test
-  void dependencyFromBeforeTheActivationSurvivesKeyRotation() {
-    assertThat(state.getCluster().getProtocolVersion()).isLessThan(7);
+  void dependencySurvivesKeyRotation() {
     Submission submission =
         new CatalogAdmission(context)
             .attachTransaction(

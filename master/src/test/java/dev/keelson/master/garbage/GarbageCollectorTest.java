@@ -120,7 +120,7 @@ class GarbageCollectorTest {
 
   @Test
   void archivesTheRequestIdsOfManyJobsInFewFiles() {
-    fixture.context.log().appendRecord(LogRecord.newBuilder().setProtocolVersion(7));
+
     for (int index = 0; index < 70; index++) {
       fixture.submitJob("job-" + index, false, "a");
       fixture.endJob("job-" + index, JobOutcome.CANCELLED);

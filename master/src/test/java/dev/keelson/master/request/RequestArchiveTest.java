@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import dev.keelson.master.commit.CommitFixture;
 import dev.keelson.master.state.RequestStore;
+import dev.keelson.protocol.log.ArchivedRequests;
 import dev.keelson.protocol.log.ExpiredRequest;
 import dev.keelson.protocol.log.JobOutcome;
 import dev.keelson.protocol.log.LogRecord;
@@ -36,11 +37,15 @@ class RequestArchiveTest {
   }
 
   @Test
-  void keepsTheFormerFormatUntilVersionSevenIsActiveAndForLoadKeys() {
-    archiveRequest("before");
-    assertThat(listUris()).containsExactly(getUri("before"));
+  void findsRequestInItsOwnObjectAndStoresOnlyLoadKeysThatWay() {
+    store.writeObject(getUri("before"), createRequest("before").toByteArray());
+    fixture
+        .context
+        .log()
+        .appendRecord(
+            LogRecord.newBuilder()
+                .setArchivedRequests(ArchivedRequests.newBuilder().addRequestIds("before")));
 
-    activatePacks();
     String loadRequestId = RequestStore.getLoadRequestId("key");
     archiveRequest(loadRequestId);
     archiveRequest("after");
@@ -55,7 +60,7 @@ class RequestArchiveTest {
 
   @Test
   void olderLogFindsItsRequestsAfterLaterMerges() {
-    activatePacks();
+
     archiveRequest("old");
     ByteString olderState = fixture.context.state().createSnapshot();
     for (int index = 0; index < RequestPackStore.MERGED_PACK_COUNT; index++) {
@@ -71,7 +76,7 @@ class RequestArchiveTest {
 
   @Test
   void corruptPackGivesAnUnknownOutcomeAndIsNotMerged() {
-    activatePacks();
+
     archiveRequest("id");
     String uri = listUris().stream().filter(name -> name.endsWith(".pack")).findAny().orElseThrow();
     byte[] content = store.readObject(uri).orElseThrow();
@@ -129,10 +134,6 @@ class RequestArchiveTest {
       assertThat(packs.findRequest("a")).isEmpty();
       assertThat(packs.findRequest("\uFF211")).isEmpty();
     }
-  }
-
-  private void activatePacks() {
-    fixture.context.log().appendRecord(LogRecord.newBuilder().setProtocolVersion(7));
   }
 
   private void archiveRequest(String requestId) {

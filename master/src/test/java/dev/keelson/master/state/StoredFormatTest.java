@@ -82,8 +82,7 @@ class StoredFormatTest {
     StreamCheckpoint checkpoint = StreamCheckpoint.newBuilder().setOwnerId("confidential").build();
 
     Blob blob =
-        blobs.writeCheckpoint(
-            "job", checkpoint, 1000, createCluster(7, StorageIdentity.newBuilder()));
+        blobs.writeCheckpoint("job", checkpoint, 1000, createCluster(StorageIdentity.newBuilder()));
 
     assertThat(blob.toByteString().toString(ISO_8859_1)).doesNotContain("confidential");
     assertThat(blobs.readBlob(blobs.archiveBlob("job", blob), StreamCheckpoint.parser()))
@@ -101,7 +100,7 @@ class StoredFormatTest {
     long keyId =
         new CheckpointKeys(new ObjectStores(Map.of()), ObjectUris.toUri(directory), blobs.getKey())
             .storeCurrentKey();
-    ClusterStore cluster = createCluster(7, StorageIdentity.newBuilder().setCheckpointKeyId(keyId));
+    ClusterStore cluster = createCluster(StorageIdentity.newBuilder().setCheckpointKeyId(keyId));
 
     Blob blob = blobs.writeCheckpoint("job", StreamCheckpoint.getDefaultInstance(), 1000, cluster);
 
@@ -109,20 +108,9 @@ class StoredFormatTest {
     assertThat(directory.resolve("unused")).doesNotExist();
   }
 
-  @Test
-  void storesCheckpointInTheFormatOfE39a200fUntilVersion7IsActive(@TempDir Path directory) {
-    StreamCheckpoint checkpoint = StreamCheckpoint.newBuilder().setOwnerId("job").build();
-
-    assertThat(
-            createBlobStore(directory, "key")
-                .writeCheckpoint(
-                    "job", checkpoint, 1000, createCluster(6, StorageIdentity.newBuilder())))
-        .isEqualTo(Blob.newBuilder().setContent(checkpoint.toByteString()).build());
-  }
-
-  private static ClusterStore createCluster(int protocolVersion, StorageIdentity.Builder storage) {
+  private static ClusterStore createCluster(StorageIdentity.Builder storage) {
     ClusterStore cluster = new ClusterStore();
-    cluster.applyRecord(LogRecord.newBuilder().setProtocolVersion(protocolVersion).build());
+
     cluster.applyRecord(LogRecord.newBuilder().setStorage(storage).build());
     return cluster;
   }

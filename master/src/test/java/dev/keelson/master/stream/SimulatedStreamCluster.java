@@ -18,7 +18,6 @@ import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.protocol.plan.Stage;
 import dev.keelson.protocol.plan.StreamPlan;
 import dev.keelson.protocol.plan.StreamSettings;
-import dev.keelson.protocol.transport.ProtocolVersions;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -93,7 +92,7 @@ final class SimulatedStreamCluster extends SimulatedStreamEnvironment {
         .setParallelism(parallelism)
         .setCheckpointIntervalMillis(intervalMillis);
     plan = builder.build();
-    coordinator = new StreamCoordinator(epoch, ProtocolVersions.CURRENT::max);
+    coordinator = new StreamCoordinator(epoch);
     for (int index = 0; index < workerCount; index++) {
       workers.add(new SimulatedStreamWorker(this, "worker-" + index));
       connectWorker(workers.getLast());
@@ -177,7 +176,7 @@ final class SimulatedStreamCluster extends SimulatedStreamEnvironment {
       applyDecision(pendingDecision);
     }
     pendingDecision = null;
-    coordinator = new StreamCoordinator(++epoch, ProtocolVersions.CURRENT::max);
+    coordinator = new StreamCoordinator(++epoch);
     statuses = new TestWorkerStatuses();
     if (endAction == null) {
       addJob(true);
@@ -189,7 +188,7 @@ final class SimulatedStreamCluster extends SimulatedStreamEnvironment {
    * Returns what a leader whose log ends at {@code checkpointId} does when the workers register.
    */
   List<StreamAction> listActionsOfRestoredLeader(int checkpointId) {
-    StreamCoordinator restored = new StreamCoordinator(epoch + 1, ProtocolVersions.CURRENT::max);
+    StreamCoordinator restored = new StreamCoordinator(epoch + 1);
     restored.addJob(
         new StreamJobDefinition(
             JOB_ID, plan, "jobs/job", log.get(checkpointId), checkpointId, true, failures),

@@ -16,7 +16,7 @@ final class StreamCapacityTest {
   /** Asserts the known issue overload-6. */
   @Test
   void placesAThousandJobsOnAWorkerWithOneSlot() {
-    StreamCoordinator coordinator = new StreamCoordinator(1, () -> 7);
+    StreamCoordinator coordinator = new StreamCoordinator(1);
     WorkerDescriptor worker =
         WorkerDescriptor.newBuilder().setWorkerId("worker").setSlotCount(1).build();
     coordinator.handleRegistration(new TestWorkerStatuses().registerWorker(worker), List.of(), 0);

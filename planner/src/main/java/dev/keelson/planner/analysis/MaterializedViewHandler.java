@@ -52,7 +52,7 @@ import java.util.Set;
  */
 record MaterializedViewHandler(ScriptAnalysis analysis, QueryAnalyzer queries)
     implements StatementHandler<ViewStatement> {
-  private static final int MIN_CREATION_TIME_PROTOCOL_VERSION = 7;
+
   private static final List<Field> KEY_COLUMNS =
       List.of(
           new Field("_keelson_row_id", DataType.BIGINT),
@@ -147,7 +147,6 @@ record MaterializedViewHandler(ScriptAnalysis analysis, QueryAnalyzer queries)
   private UserIdentity createOwner(UserIdentity user) {
     ScriptRequest request = analysis.getRequest();
     return user.hasIssueTimeMillis()
-            || request.protocolVersion() < MIN_CREATION_TIME_PROTOCOL_VERSION
         ? Users.removeIssueTime(user)
         : user.toBuilder().setViewCreationTimeMillis(request.submissionTimeMicros() / 1000).build();
   }

@@ -32,7 +32,7 @@ import java.util.zip.GZIPOutputStream;
  * has either all entries, or their changes since a base file. Each method blocks on the storage.
  */
 public record CatalogExport(ObjectStore store, String directoryUri) {
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
   private static final int BUFFER_BYTES = 64 << 10;
   private static final int MAX_READ_ATTEMPT_COUNT = 5;
   private static final Pattern FILE_NAME = Pattern.compile("\\d{19}-\\d{19}-[\\w-]+\\.gz");
@@ -143,8 +143,10 @@ public record CatalogExport(ObjectStore store, String directoryUri) {
         new BufferedInputStream(
             new GZIPInputStream(new ByteArrayInputStream(content)), BUFFER_BYTES)) {
       CatalogExportHeader header = CatalogExportHeader.parseDelimitedFrom(input);
-      if (header == null || header.getFormatVersion() != FORMAT_VERSION) {
-        throw new IOException("this release reads only format version " + FORMAT_VERSION);
+      if (header == null
+          || header.getFormatVersion() < 1
+          || header.getFormatVersion() > FORMAT_VERSION) {
+        throw new IOException("this release reads only the format versions 1 to " + FORMAT_VERSION);
       }
       Map<TableName, CatalogEntry> entriesByName = new LinkedHashMap<>();
       while (CatalogEntry.parseDelimitedFrom(input) instanceof CatalogEntry entry) {

@@ -63,8 +63,7 @@ public final class PlanCache {
                 session.options(), session.baseDirectory(), Users.removeIssueTime(session.user())),
             0,
             Optional.empty(),
-            Catalog.EMPTY,
-            request.protocolVersion());
+            Catalog.EMPTY);
     if (entries.getIfPresent(key) instanceof Entry entry) {
       if (isCurrent(entry, jobContext)) {
         hitCount.increment();

@@ -8,8 +8,6 @@ import dev.keelson.planner.analysis.ScriptAnalysis;
 import dev.keelson.planner.analysis.ScriptAnalyzer;
 import dev.keelson.planner.analysis.ViewFill;
 import dev.keelson.planner.catalog.Catalog;
-import dev.keelson.planner.logical.PlanningRules;
-import dev.keelson.planner.migration.MixedReleases;
 import dev.keelson.planner.scan.SplitListing;
 import dev.keelson.planner.script.Token;
 import dev.keelson.planner.write.WritePlanner;
@@ -22,7 +20,6 @@ import dev.keelson.protocol.plan.ViewInput;
 import dev.keelson.protocol.plan.ViewJob;
 import dev.keelson.spi.ConnectorContext;
 import dev.keelson.spi.ConnectorRegistry;
-import dev.keelson.spi.function.Release;
 import java.util.List;
 import java.util.Map;
 
@@ -74,21 +71,7 @@ public final class ScriptPlanner {
 
   static PlannedScript planScript(
       ScriptRequest request, ConnectorContext jobContext, ConnectorRegistry connectors) {
-    if (request.resume().isEmpty()
-        && MixedReleases.mayHavePreviousWorker(request.protocolVersion())) {
-      // The constants of a batch job need the kernels of its tasks. A stream job has current ones.
-      PlannedScript planned =
-          analyzeAndPlanScript(
-              request.withNewJobRules(PlanningRules.PREVIOUS_KERNELS), jobContext, connectors);
-      if (!planned.plan().hasStream()) {
-        return planned;
-      }
-    }
-    return analyzeAndPlanScript(request, jobContext, connectors);
-  }
 
-  private static PlannedScript analyzeAndPlanScript(
-      ScriptRequest request, ConnectorContext jobContext, ConnectorRegistry connectors) {
     try (ScriptAnalyzer analyzer =
         new ScriptAnalyzer(request, jobContext, connectors, OptimizedPlan::optimizePlan)) {
       ScriptAnalysis analysis = analyzer.analyzeScript();
@@ -154,7 +137,7 @@ public final class ScriptPlanner {
 
     JobPlan.Builder job =
         JobPlan.newBuilder().setSettings(analysis.getSettings()).addAllResults(writes.getResults());
-    job.getSettingsBuilder().setReleaseNumber(Release.CURRENT.getNumber());
+
     job.addAllWarnings(new ClauseChecks(analysis, optimized.plan()).checkClauses(isStream));
     job.addAllWarnings(SplitListing.listWarnings(optimized.splits().keySet(), analysis.getScans()));
     job.addAllWarnings(analysis.getInformationScans().listWarnings());

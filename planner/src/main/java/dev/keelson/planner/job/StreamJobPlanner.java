@@ -33,8 +33,7 @@ record StreamJobPlanner(
             analysis.getScans(),
             optimized.splits(),
             job.getSettings().getOptionsMap(),
-            new DeadLetterSinks(analysis).addStreamSink(),
-            request.protocolVersion());
+            new DeadLetterSinks(analysis).addStreamSink());
     ResumeContext resume = request.resume().orElse(ResumeContext.EMPTY);
     job.setStream(
         planner.planStream(resume.operatorIds(), resume.sourceIds(), resume.rules().sqlVersion()));

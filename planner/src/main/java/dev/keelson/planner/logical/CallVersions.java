@@ -18,18 +18,13 @@ import java.util.function.UnaryOperator;
  * the earlier releases made it, so its operator ids do too.
  */
 public final class CallVersions {
-  /** The functions whose kernels differ from those of e39a200f. */
-  private static final Set<BuiltInScalar> CHANGED_FUNCTIONS =
-      Set.of(BuiltInScalar.IEEE_MATH, BuiltInScalar.PATTERN_PARSE, BuiltInScalar.TRINO_REGEXP);
 
   private final int sqlVersion;
   private final Release kernelRelease;
-  private final boolean marksKernels;
 
   public CallVersions(PlanningRules rules) {
     this.sqlVersion = rules.sqlVersion();
     this.kernelRelease = rules.kernelRelease();
-    this.marksKernels = rules.marksKernels();
   }
 
   /** Marks the calls of a plan that is not yet optimized. */
@@ -70,21 +65,8 @@ public final class CallVersions {
     }
   }
 
-  public Expression markExpression(Expression expression) {
-    return markSqlVersion(marksKernels ? markKernels(expression) : expression);
-  }
-
-  private Expression markKernels(Expression original) {
-    Expression expression = Expressions.mapArgumentsAndBody(original, this::markKernels);
-    return CHANGED_FUNCTIONS.contains(BuiltInScalar.getFunction(expression.getCall()))
-        ? expression.toBuilder()
-            .setCall(expression.getCall().toBuilder().setFormerRelease(kernelRelease.getNumber()))
-            .build()
-        : expression;
-  }
-
-  private Expression markSqlVersion(Expression original) {
-    Expression expression = Expressions.mapArguments(original, this::markSqlVersion);
+  public Expression markExpression(Expression original) {
+    Expression expression = Expressions.mapArguments(original, this::markExpression);
     BuiltInScalar function = BuiltInScalar.getFunction(expression.getCall());
     // Rewrites create such calls too, and compare them with those of the script.
     if (!expression.hasCall()
@@ -117,7 +99,7 @@ public final class CallVersions {
    * release did.
    */
   public Expression applyWithKernels(Expression expression, UnaryOperator<Expression> action) {
-    return kernelRelease == Release.CURRENT || marksKernels
+    return kernelRelease == Release.CURRENT
         ? action.apply(expression)
         : setFormerRelease(
             action.apply(setFormerRelease(expression, kernelRelease.getNumber())), 0);

@@ -44,7 +44,7 @@ public final class MeaningChanges {
   /** Returns the changes that may affect {@code job} if it continues with {@code newPlan}. */
   public static List<MeaningChange> findChanges(StoredJob job, StreamPlan newPlan) {
     Release release = job.getRelease();
-    if (release == Release.CURRENT) {
+    if (CHANGES.stream().noneMatch(change -> release.isBefore(change.release()))) {
       return List.of();
     }
     Calls storedCalls = Calls.collectCalls(job.plan().getStream());

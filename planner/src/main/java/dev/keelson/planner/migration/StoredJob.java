@@ -23,11 +23,9 @@ import java.util.stream.Stream;
  */
 public record StoredJob(
     Submission submission, JobPlan plan, StreamCheckpoint checkpoint, boolean isBeingResumed) {
-  /** Returns a submission that names this release, and that e39a200f reads as one of its own. */
+  /** Returns a submission that names this release. */
   public static Submission.Builder createSubmission() {
-    return Submission.newBuilder()
-        .setReleaseNumber(Release.FOURTH.getNumber())
-        .setLaterReleaseNumber(Release.CURRENT.getNumber());
+    return Submission.newBuilder().setReleaseNumber(Release.CURRENT.getNumber());
   }
 
   public static boolean isFromFirstRelease(Submission submission) {

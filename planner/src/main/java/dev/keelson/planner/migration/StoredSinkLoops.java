@@ -19,7 +19,7 @@ public final class StoredSinkLoops {
 
   /** Throws the planner's refusal if a source of {@code job} discovers its own output. Blocks. */
   public static void rejectDiscoveredSinks(StoredJob job, ConnectorRegistry connectors) {
-    if (job.getRelease() == Release.CURRENT) {
+    if (!job.getRelease().isBefore(Release.FIFTH)) {
       return;
     }
     SinkLoops loops = new SinkLoops(connectors);

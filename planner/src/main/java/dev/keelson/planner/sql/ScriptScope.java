@@ -72,7 +72,7 @@ public final class ScriptScope implements Environment {
   public ScriptScope(BooleanSupplier readsUnboundedTable, PlanningRules rules) {
     this.usesFirstReleaseLayout = rules.sqlVersion() == SqlVersions.FIRST_RELEASE;
     this.sqlVersion = usesFirstReleaseLayout ? SqlVersions.INITIAL : rules.sqlVersion();
-    this.rules = new PlanningRules(sqlVersion, rules.kernelRelease(), rules.marksKernels());
+    this.rules = new PlanningRules(sqlVersion, rules.kernelRelease());
     this.readsUnboundedTable = readsUnboundedTable;
   }
 

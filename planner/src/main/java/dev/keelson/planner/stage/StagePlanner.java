@@ -22,8 +22,7 @@ public final class StagePlanner {
    */
   public static Optional<PlanStep> planNextStep(
       ByteString plannerState, Collection<ExchangeStatistics> statistics, ClusterShape cluster) {
-    return StepPlanner.planStep(RemainingPlan.decodeState(plannerState, statistics), cluster)
-        .map(step -> step.toBuilder().setMarksRecursionInputs(true).build());
+    return StepPlanner.planStep(RemainingPlan.decodeState(plannerState, statistics), cluster);
   }
 
   /**

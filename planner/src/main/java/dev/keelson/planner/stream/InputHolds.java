@@ -20,8 +20,6 @@ import java.util.Set;
  * fail on them. Such rows are the results of stateful operators, and the pairs that a join forms.
  */
 final class InputHolds {
-  /** An earlier leader would resume the job without these operators, and lose the held changes. */
-  private static final int MIN_PROTOCOL_VERSION = 7;
 
   private static final Set<PlanNode.KindCase> AGGREGATING_KINDS =
       Set.of(PlanNode.KindCase.AGGREGATE, PlanNode.KindCase.WINDOW);
@@ -29,24 +27,21 @@ final class InputHolds {
       Set.of(PlanNode.KindCase.SORT, PlanNode.KindCase.TOP_RANK);
 
   private final Sources sources;
-  private final boolean isEnabled;
+
   private final OperatorDigests digests;
   private final Map<LogicalNode, StreamRelation> heldRelations = new HashMap<>();
   private final Multiset<String> usedDigests = HashMultiset.create();
 
-  InputHolds(Sources sources, int protocolVersion) {
+  InputHolds(Sources sources) {
     this.sources = sources;
-    this.isEnabled = protocolVersion >= MIN_PROTOCOL_VERSION;
+
     this.digests = new OperatorDigests(sources::isUnbounded);
   }
 
   /** {@code relation} has the rows of input {@code inputIndex} of a projection or a join. */
   StreamRelation holdIfNeeded(LogicalNode consumer, int inputIndex, StreamRelation relation) {
     LogicalNode input = consumer.getInput(inputIndex);
-    if (!isEnabled
-        || !relation.isChanging()
-        || !sources.readsVersions(input)
-        || !canFail(consumer)) {
+    if (!relation.isChanging() || !sources.readsVersions(input) || !canFail(consumer)) {
       return relation;
     }
     return heldRelations.computeIfAbsent(input, _ -> addHold(input, relation));
@@ -54,7 +49,7 @@ final class InputHolds {
 
   /** Returns whether an overflow in {@code node} may wait for the end of a version. */
   boolean canDeferErrors(LogicalNode node) {
-    return isEnabled && sources.readsVersions(node);
+    return sources.readsVersions(node);
   }
 
   /** The id identifies the held rows, so a resume can tell whether its plan continues them. */

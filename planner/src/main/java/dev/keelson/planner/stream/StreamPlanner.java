@@ -34,7 +34,6 @@ public final class StreamPlanner {
   private final Sources sources;
   private final Map<String, String> options;
   private final Optional<LogicalNode> deadLetterSink;
-  private final int protocolVersion;
 
   /**
    * Creates a planner.
@@ -49,9 +48,7 @@ public final class StreamPlanner {
       TableScans tables,
       Map<LogicalNode, List<PinnedSplit>> splits,
       Map<String, String> options,
-      Optional<LogicalNode> deadLetterSink,
-      int protocolVersion) {
-    this.protocolVersion = protocolVersion;
+      Optional<LogicalNode> deadLetterSink) {
     this.plan = plan;
     this.sources = new Sources(plan, tables, splits);
     this.options = options;
@@ -139,7 +136,7 @@ public final class StreamPlanner {
             retentionMicros.isPresent(),
             layout,
             upsertInputs,
-            new InputHolds(sources, protocolVersion)));
+            new InputHolds(sources)));
   }
 
   private OptionalLong findRetentionMicros() {

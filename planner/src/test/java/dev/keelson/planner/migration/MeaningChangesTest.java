@@ -1,24 +1,16 @@
 package dev.keelson.planner.migration;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatNoException;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keelson.columnar.ColumnValues;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.KeelsonException;
-import dev.keelson.execution.migration.DeploymentCheck;
 import dev.keelson.planner.LocalJobRunner;
 import dev.keelson.planner.LocalStreamRunner;
-import dev.keelson.planner.ScriptRequest;
-import dev.keelson.planner.Session;
-import dev.keelson.planner.catalog.Catalog;
-import dev.keelson.planner.job.ScriptPlanner;
 import dev.keelson.planner.logical.Expressions;
 import dev.keelson.planner.state.PlanRewriter;
 import dev.keelson.planner.state.StateDescriber;
 import dev.keelson.protocol.control.StreamCheckpoint;
-import dev.keelson.protocol.control.StreamDeployment;
 import dev.keelson.protocol.log.Submission;
 import dev.keelson.protocol.plan.JobPlan;
 import dev.keelson.protocol.plan.StreamPlan;
@@ -89,8 +81,7 @@ final class MeaningChangesTest {
             "SELECT COUNT(*), %s FROM events GROUP BY 2".formatted(closure.formatted(call)),
             Map.of("sql.dialect", "trino"));
 
-    List<MeaningChange> changes =
-        MixedReleases.listChanges(plan, StreamCheckpoint.getDefaultInstance());
+    List<MeaningChange> changes = listChangesSinceFourthRelease(plan);
 
     assertThat(changes).map(MeaningChange::id).containsExactly("trino-two-digit-years");
     assertThat(StateDependence.needsFormerResults(plan.getStream(), changes.getFirst())).isTrue();
@@ -109,70 +100,7 @@ final class MeaningChangesTest {
     JobPlan plan =
         planQuery("SELECT k, %s FROM events".formatted(closure), Map.of("sql.dialect", "trino"));
 
-    assertThat(MixedReleases.listChanges(plan, StreamCheckpoint.getDefaultInstance())).isEmpty();
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"try(%s)", "transform(ARRAY[id], x -> %s)[1]"})
-  void batchJobHasNoNewKernelInClosureBeforeActivation(String closure) {
-    String call =
-        "CAST(CAST('0.1234567890123456' || CAST(id + 7 AS varchar) AS decimal(17, 17)) AS double)";
-    JobPlan plan =
-        MixedReleases.selectBatchRelease(
-            LocalJobRunner.planScript(
-                "CREATE TABLE n WITH ('connector' = 'range', 'end' = '1'); SELECT %s FROM n"
-                    .formatted(closure.formatted(call)),
-                Map.of("sql.dialect", "trino"),
-                directory),
-            6);
-
-    assertThat(plan.getBatchPlannerState().toStringUtf8()).doesNotContain("ieee_math");
-    assertThat(LocalJobRunner.runPlan(plan, directory).getRows())
-        .containsExactly(List.of(0.12345678901234566));
-  }
-
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      quoteCharacter = '`',
-      textBlock =
-          """
-          year(parse_datetime('69', 'yy')) | 2069 | 1969
-          try(year(parse_datetime('69', 'yy'))) | 2069 | 1969
-          regexp_like(concat('5 m', chr(178)), '\\bm\\b') | true | false
-          CAST(DECIMAL '0.12345678901234567' AS double) | 0.12345678901234566 | 0.12345678901234568
-          """)
-  void batchJobFoldsConstantsWithPreviousKernelsUntilActivation(
-      String expression, String formerResult, String currentResult) {
-    String script = "SELECT " + expression;
-
-    assertThat(LocalJobRunner.runPlan(planForVersion(script, 6), directory).getRows())
-        .hasToString("[[%s]]".formatted(formerResult));
-    assertThat(LocalJobRunner.runPlan(planForVersion(script, 7), directory).getRows())
-        .hasToString("[[%s]]".formatted(currentResult));
-  }
-
-  @Test
-  void streamJobHasCurrentKernelsBeforeActivation() {
-    String script =
-        TABLES
-            + "SELECT '', CAST(MAX(year(parse_datetime('69', 'yy')) + year(parse_datetime('69' || z, 'yy'))) AS varchar) FROM events";
-
-    assertThat(planForVersion(script, 6).getStream())
-        .isEqualTo(planForVersion(script, 7).getStream());
-  }
-
-  private JobPlan planForVersion(String script, int protocolVersion) {
-    return ScriptPlanner.planScript(
-        new ScriptRequest(
-            "job",
-            script,
-            new Session(Map.of("sql.dialect", "trino"), directory.toString()),
-            0,
-            Optional.empty(),
-            Catalog.EMPTY,
-            protocolVersion),
-        LocalJobRunner.createContext(directory));
+    assertThat(listChangesSinceFourthRelease(plan)).isEmpty();
   }
 
   /** A description of e39a200f has the serialized body as that release has planned it. */
@@ -240,71 +168,36 @@ final class MeaningChangesTest {
     String query = "SELECT k, %s FROM events".formatted(expression);
     JobPlan plan = planQuery(query, Map.of("sql.dialect", dialect));
 
-    assertThat(MixedReleases.listChanges(plan, StreamCheckpoint.getDefaultInstance()))
+    assertThat(listChangesSinceFourthRelease(plan))
         .map(MeaningChange::id)
         .isEqualTo(Optional.ofNullable(changeId).stream().toList());
   }
 
-  /** A leader of e39a200f has the same conversion, and runs it only before a resume or an edit. */
   @Test
-  void previousLeaderCannotConvertStoredPlanOfChangedJob() {
+  void removesMarkersOfRollingUpgrade() {
     JobPlan plan = planTwoDigitYear();
+    JobPlan.Builder storedPlan = plan.toBuilder();
+    storedPlan.getSettingsBuilder().addJarUris("requires-workers-later-than-e39a200f");
+    storedPlan
+        .getStreamBuilder()
+        .getStagesBuilder(0)
+        .getFragmentBuilder()
+        .getNodesBuilder(0)
+        .getStreamBuilder()
+        .getKeyConditionsBuilder()
+        .addConjunctsBuilder()
+        .getTypeBuilder()
+        .setKind("requires-leader-later-than-e39a200f");
 
-    JobPlan storedPlan = MixedReleases.markStoredPlan(plan, List.of(), 6);
-
-    assertThatThrownBy(() -> FirstReleaseFunctions.convertPlan(storedPlan.getStream()))
-        .hasMessageContaining(ResumeMarker.TYPE_NAME);
-    assertThat(ResumeMarker.removeMarker(storedPlan).getStream()).isEqualTo(plan.getStream());
-    // Its deployment of a running job applies only this step to the calls.
-    assertThatNoException()
-        .isThrownBy(
-            () ->
-                MeaningChanges.selectFormerKernels(
-                    storedPlan.getStream(),
-                    MeaningChanges.CHANGES.stream().map(MeaningChange::id).toList()));
+    assertThat(StoredPlans.removeMarkers(storedPlan.build())).isEqualTo(plan);
   }
 
-  @Test
-  void storedPlanHasNoResumeMarkerIfPreviousLeaderGivesSameResults() {
-    JobPlan plan = planTwoDigitYear();
-    JobPlan unchangedPlan = planQuery("SELECT k, z FROM events", Map.of("sql.dialect", "trino"));
-
-    assertThat(MixedReleases.markStoredPlan(unchangedPlan, List.of(), 6)).isEqualTo(unchangedPlan);
-    assertThat(MixedReleases.markStoredPlan(plan, List.of(), 7)).isEqualTo(plan);
-    assertThat(MixedReleases.markStoredPlan(plan, List.of("trino-two-digit-years"), 6).getStream())
-        .isEqualTo(plan.getStream());
-  }
-
-  /** That leader ignores the ids of suppressed changes, and deploys the stored plan unchanged. */
-  @Test
-  void workerRefusesJobWhoseFormerResultsPreviousLeaderCannotSelect() {
-    JobPlan plan = planTwoDigitYear();
-
-    assertThatThrownBy(() -> deployStoredPlan(plan, List.of("trino-two-digit-years")))
-        .hasMessageContaining("accept-changes=trino-two-digit-years");
-    assertThatNoException().isThrownBy(() -> deployStoredPlan(plan, List.of()));
-    assertThatNoException().isThrownBy(() -> deployStoredPlan(plan, List.of("round-ties")));
-  }
-
-  @Test
-  void workerRefusesJobWithKeptChangeAndResumeMarker() {
-    JobPlan plan =
-        planQuery(
-            "SELECT COUNT(*), year(parse_datetime(z, 'yy')) * pi() FROM events GROUP BY 2",
-            Map.of("sql.dialect", "trino"));
-
-    assertThatThrownBy(() -> deployStoredPlan(plan, List.of("trino-two-digit-years")))
-        .isInstanceOf(KeelsonException.class)
-        .hasMessageContaining("accept-changes=trino-decimal-casts,trino-two-digit-years");
-  }
-
-  private static void deployStoredPlan(JobPlan plan, List<String> suppressedIds) {
-    JobPlan storedPlan = MixedReleases.markStoredPlan(plan, suppressedIds, 6);
-    DeploymentCheck.verifyDeployment(
-        StreamDeployment.newBuilder()
-            .setSettings(storedPlan.getSettings())
-            .setPlan(storedPlan.getStream())
-            .build());
+  private static List<MeaningChange> listChangesSinceFourthRelease(JobPlan plan) {
+    Submission submission =
+        Submission.newBuilder().setReleaseNumber(Release.FOURTH.getNumber()).build();
+    return MeaningChanges.findChanges(
+        new StoredJob(submission, plan, StreamCheckpoint.getDefaultInstance(), false),
+        plan.getStream());
   }
 
   private JobPlan planTwoDigitYear() {
@@ -414,22 +307,23 @@ final class MeaningChangesTest {
             Map.of(),
             directory);
 
-    StoredBatchPlan upgraded =
-        new StoredBatchPlan(plan, List.of())
-            .upgradePlan(Submission.newBuilder().setSqlVersion(sqlVersion).build());
+    JobPlan upgraded =
+        StoredPlans.selectBatchKernels(
+            plan, Submission.newBuilder().setSqlVersion(sqlVersion).build());
 
-    assertThat(LocalJobRunner.runPlan(upgraded.plan(), directory).getRows())
+    assertThat(LocalJobRunner.runPlan(upgraded, directory).getRows())
         .containsExactly(List.of(expected));
   }
 
   @Test
-  void submissionNamesThisReleaseWithNumberThatE39a200fKnows() {
-    Submission submission = StoredJob.createSubmission().build();
+  void readsReleaseOfSubmission() {
+    Submission.Builder submission = StoredJob.createSubmission();
 
-    assertThat(StoredJob.getSubmittedRelease(submission)).isEqualTo(Release.CURRENT);
-    assertThat(
-            StoredJob.getSubmittedRelease(submission.toBuilder().clearLaterReleaseNumber().build()))
+    assertThat(StoredJob.getSubmittedRelease(submission.build())).isEqualTo(Release.CURRENT);
+    assertThat(StoredJob.getSubmittedRelease(submission.setReleaseNumber(4).build()))
         .isEqualTo(Release.FOURTH);
+    assertThat(StoredJob.getSubmittedRelease(submission.setLaterReleaseNumber(5).build()))
+        .isEqualTo(Release.FIFTH);
   }
 
   @ParameterizedTest
@@ -460,7 +354,7 @@ final class MeaningChangesTest {
             directory);
     StoredJob job =
         new StoredJob(
-            StoredJob.createSubmission().clearLaterReleaseNumber().build(),
+            Submission.newBuilder().setReleaseNumber(Release.FOURTH.getNumber()).build(),
             plan,
             StreamCheckpoint.getDefaultInstance(),
             false);

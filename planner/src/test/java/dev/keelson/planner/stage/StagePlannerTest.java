@@ -8,10 +8,7 @@ import dev.keelson.planner.ClusterShape;
 import dev.keelson.planner.LocalJobRunner;
 import dev.keelson.planner.LocalJobRunner.JobResult;
 import dev.keelson.planner.PlanConfiguration;
-import dev.keelson.planner.migration.StoredBatchPlan;
-import dev.keelson.protocol.log.Submission;
 import dev.keelson.protocol.plan.ExchangeStatistics;
-import dev.keelson.protocol.plan.JobPlan;
 import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.plan.PlanNode.KindCase;
 import dev.keelson.protocol.plan.PlanStep;
@@ -644,33 +641,6 @@ class StagePlannerTest {
     for (String option : List.of("", "SET 'batch.scan.max-task-rows' = '1';")) {
       assertThat(runScript(option + script).getRows()).containsExactly(List.of(350L, 250L));
     }
-  }
-
-  @Test
-  void marksRecursionInputsInStepsOfEarlierRelease() {
-    ByteString recursiveState =
-        runScript(
-                "WITH RECURSIVE r(n) AS (SELECT RAND_INTEGER(3) UNION ALL SELECT n - 1 FROM r WHERE n > 0) SELECT MIN(n) FROM r")
-            .plan()
-            .getBatchPlannerState();
-    ByteString plainState = runScript("SELECT RAND()").plan().getBatchPlannerState();
-    PlanStep oldStep =
-        PlanStep.newBuilder()
-            .addStages(Stage.getDefaultInstance())
-            .setPlannerState(plainState)
-            .build();
-    PlanStep newStep = StagePlanner.planNextStep(plainState, List.of(), CLUSTER).orElseThrow();
-
-    assertThat(upgradeSteps(recursiveState, List.of(oldStep, oldStep)))
-        .extracting(step -> step.getStages(0).getFeedsRecursion())
-        .containsExactly(true, false);
-    assertThat(upgradeSteps(recursiveState, List.of(newStep))).containsExactly(newStep);
-  }
-
-  private static List<PlanStep> upgradeSteps(ByteString state, List<PlanStep> steps) {
-    return new StoredBatchPlan(JobPlan.newBuilder().setBatchPlannerState(state).build(), steps)
-        .upgradePlan(Submission.getDefaultInstance())
-        .steps();
   }
 
   @Test

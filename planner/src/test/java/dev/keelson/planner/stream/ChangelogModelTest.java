@@ -34,6 +34,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Compares stream and batch jobs on random changelogs with a model of the table that made them. The
@@ -520,8 +521,8 @@ final class ChangelogModelTest {
 
   /** The versions have 4 MB, and arrive out of order and with deletions. */
   @ParameterizedTest
-  @CsvSource({"1, 7", "2, 7", "3, 6"})
-  void storesManyVersionsOfOneKeyInPages(int seed, int protocolVersion) {
+  @ValueSource(ints = {1, 2, 3})
+  void storesManyVersionsOfOneKeyInPages(int seed) {
     Random random = new Random(seed);
     Database database = new Database(random, false);
     for (int index = 0; index < 8000; index++) {
@@ -543,7 +544,7 @@ final class ChangelogModelTest {
             "",
             JOIN_COLUMNS,
             JOIN_QUERY.formatted("LEFT"))) {
-      job.getRunner().setProtocolVersion(protocolVersion);
+
       job.getRunner().takeCheckpoint();
       Lists.partition(database.history, 1000).forEach(job::addChanges);
       job.takeCheckpoint(0, 0);
@@ -553,7 +554,7 @@ final class ChangelogModelTest {
                   assertThat(
                           checkpoint.getOperatorsList().stream()
                               .anyMatch(store -> store.getOperatorId().endsWith("/version-pages")))
-                      .isEqualTo(protocolVersion >= 7));
+                      .isTrue());
       job.getRunner().restart(job.getRunner().getPlan());
       job.addEvents(events);
       job.takeCheckpoint(0, 9000);

@@ -223,16 +223,6 @@ c 1 2 1 1 1; c 3 4 2 2 2; d 3 5 2 2 -                           | DEFERRABLE
   }
 
   @Test
-  void storesNoPendingRowWhileEarlierReleaseMayRestoreState() {
-    job.getRunner().setProtocolVersion(6);
-    job.getRunner().restart(job.getRunner().getPlan());
-
-    addEvents("r 95 100 2 9 4; u 110 120 3 8 5");
-
-    assertThat(committedCents).containsExactly(4L, 5L);
-  }
-
-  @Test
   void delaysNoRowOfJobThatEndsWhenCaughtUp() {
     addEvents("r 95 100 2 9 4; u 110 120 3 7 5");
     assertThat(committedCents).containsOnly(4L);

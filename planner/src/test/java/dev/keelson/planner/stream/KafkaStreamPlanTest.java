@@ -4,18 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.keelson.execution.migration.DeploymentCheck;
 import dev.keelson.planner.LocalJobRunner;
 import dev.keelson.planner.ResumeContext;
 import dev.keelson.planner.ScriptRequest;
 import dev.keelson.planner.job.ScriptPlanner;
 import dev.keelson.planner.migration.MeaningChange;
 import dev.keelson.planner.migration.MeaningChanges;
-import dev.keelson.planner.migration.MixedReleases;
 import dev.keelson.planner.migration.StoredJob;
 import dev.keelson.planner.migration.StoredSinkLoops;
 import dev.keelson.protocol.control.StreamCheckpoint;
-import dev.keelson.protocol.control.StreamDeployment;
 import dev.keelson.protocol.log.Submission;
 import dev.keelson.protocol.plan.JobPlan;
 import dev.keelson.spi.ConnectorRegistry;
@@ -23,7 +20,6 @@ import dev.keelson.spi.function.Release;
 import dev.keelson.spi.function.SqlVersions;
 import dev.keelson.testservices.KafkaServer;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -248,44 +244,6 @@ final class KafkaStreamPlanTest {
         .isEqualTo(expectedChangeIds);
   }
 
-  @ParameterizedTest
-  @CsvSource({"avro, false, true", "avro, true, false", "json, false, false"})
-  void upgradedWorkerRefusesChangedJobOfPreviousLeader(
-      String format, boolean hasLeaderChecked, boolean isRefused) {
-    JobPlan plan = planCopy(format);
-    StreamDeployment deployment =
-        StreamDeployment.newBuilder()
-            .setPlan(plan.getStream())
-            .setSettings(
-                plan.getSettings().toBuilder()
-                    .setReleaseNumber(hasLeaderChecked ? Release.CURRENT.getNumber() : 0))
-            .build();
-
-    if (isRefused) {
-      assertThatThrownBy(() -> DeploymentCheck.verifyDeployment(deployment))
-          .hasMessageContainingAll(
-              "accept-changes=avro-protobuf-values", "REFRESH MATERIALIZED VIEW", "UUID of Avro");
-    } else {
-      DeploymentCheck.verifyDeployment(deployment);
-    }
-  }
-
-  @ParameterizedTest
-  @CsvSource({"avro, 6, true", "avro, 7, false", "json, 6, false"})
-  void changedJobExcludesPreviousWorkers(String format, int protocolVersion, boolean isExcluded) {
-    JobPlan plan =
-        MixedReleases.excludePreviousWorkers(
-            planCopy(format), StreamCheckpoint.getDefaultInstance(), protocolVersion);
-
-    assertThat(plan.getMinWorkerReleaseNumber())
-        .isEqualTo(isExcluded ? Release.CURRENT.getNumber() : 0);
-    assertThat(
-            MixedReleases.markStoredPlan(planCopy(format), List.of(), protocolVersion)
-                .getSettings()
-                .getJarUrisList())
-        .isEqualTo(isExcluded ? List.of(DeploymentCheck.UPGRADE_MARKER_URI) : List.of());
-  }
-
   @Test
   void upgradeNamesTheChangedValuesOfJoinedChangelog() {
     JobPlan.Builder plan = JobPlan.newBuilder();
@@ -306,40 +264,6 @@ final class KafkaStreamPlanTest {
     assertThat(MeaningChanges.findChanges(job, plan.getStream()))
         .extracting(MeaningChange::id)
         .containsExactly("debezium-changes");
-  }
-
-  @ParameterizedTest
-  @CsvSource({"6, false, 0.12345678901234566", "7, true, 0.12345678901234568"})
-  void batchJobUsesNewDecimalKernelOnceNoPreviousWorkerCanRunIt(
-      int protocolVersion, boolean hasNewKernel, double expectedValue) throws IOException {
-    Files.writeString(directory.resolve("fees.json"), "{\"fee\":0.12345678901234567}\n");
-    JobPlan plan =
-        MixedReleases.selectBatchRelease(
-            LocalJobRunner.planScript(
-                """
-                CREATE TABLE fees (fee DECIMAL(17, 17)) WITH ('connector' = 'filesystem', 'format' = 'json', 'path' = 'fees.json');
-                SELECT CAST(fee AS double) FROM fees""",
-                Map.of("sql.dialect", "trino"),
-                directory),
-            protocolVersion);
-
-    assertThat(plan.getBatchPlannerState().toStringUtf8().contains("ieee_math"))
-        .isEqualTo(hasNewKernel);
-    assertThat(LocalJobRunner.runPlan(plan, directory).getRows())
-        .containsExactly(List.of(expectedValue));
-  }
-
-  @ParameterizedTest
-  @CsvSource({"6, false", "7, true"})
-  void batchJobHasCurrentValuesOnceNoPreviousWorkerCanRunIt(
-      int protocolVersion, boolean hasCurrentValues) {
-    JobPlan plan = LocalJobRunner.planScript("SELECT 1", Map.of(), directory);
-
-    assertThat(
-            MixedReleases.selectBatchRelease(plan, protocolVersion)
-                .getSettings()
-                .getReleaseNumber())
-        .isEqualTo(hasCurrentValues ? Release.CURRENT.getNumber() : 0);
   }
 
   private JobPlan planCopy(String format) {

@@ -34,10 +34,15 @@ final class ClientHandshake extends Handshake {
   void handleFrame(ChannelHandlerContext context, InboundFrame frame) throws IOException {
     if (challenge == null) {
       challenge = frame.parseHeader(HandshakeChallenge.parser());
+      // The refusal of an earlier release would not name the upgrade step.
+      if (ProtocolVersion.findMismatch(challenge.getNodeId(), challenge.getProtocolVersion())
+              .orElse(null)
+          instanceof String mismatch) {
+        throw new HandshakeException("Cannot connect to %s: %s".formatted(address, mismatch));
+      }
       request =
           HandshakeRequest.newBuilder()
-              .setProtocolVersion(ProtocolVersions.CURRENT.max())
-              .setMinProtocolVersion(ProtocolVersions.CURRENT.min())
+              .setProtocolVersion(ProtocolVersion.CURRENT)
               .setClusterId(credentials.clusterId())
               .setNodeId(nodeId)
               .setKind(kind)
@@ -57,8 +62,7 @@ final class ClientHandshake extends Handshake {
       throw new HandshakeException(
           "%s did not prove that it has the node token".formatted(address));
     }
-    Connection connection =
-        new Connection(context.channel(), challenge.getNodeId(), challenge.getProtocolVersion());
+    Connection connection = new Connection(context.channel(), challenge.getNodeId());
     openConnection(context, connection, handler);
     if (!result.complete(connection)) {
       connection.close();

@@ -22,10 +22,8 @@ import java.util.concurrent.ScheduledExecutorService;
 public final class Connection implements AutoCloseable {
   private final Channel channel;
   private final String peerId;
-  private final int peerProtocolVersion;
 
-  Connection(Channel channel, String peerId, int peerProtocolVersion) {
-    this.peerProtocolVersion = peerProtocolVersion;
+  Connection(Channel channel, String peerId) {
     this.channel = channel;
     this.peerId = peerId;
   }
@@ -33,11 +31,6 @@ public final class Connection implements AutoCloseable {
   /** Returns the node id that the peer declared in the handshake. */
   public String getPeerId() {
     return peerId;
-  }
-
-  /** Returns the highest protocol version that the peer supports. */
-  public int getPeerProtocolVersion() {
-    return peerProtocolVersion;
   }
 
   /** Sends a frame without a payload. */

@@ -23,24 +23,23 @@ final class ServerHandshake extends Handshake {
 
   private final Map<ConnectionKind, ConnectionAcceptor> acceptors;
   private final Map<ConnectionKind, EventLoopGroup> dedicatedThreads;
-  private final ProtocolVersions versions;
+
   private final HandshakeChallenge challenge;
 
   ServerHandshake(
       ClusterCredentials credentials,
       String nodeId,
       Map<ConnectionKind, ConnectionAcceptor> acceptors,
-      Map<ConnectionKind, EventLoopGroup> dedicatedThreads,
-      ProtocolVersions versions) {
+      Map<ConnectionKind, EventLoopGroup> dedicatedThreads) {
     super(credentials, nodeId);
-    this.versions = versions;
+
     this.acceptors = acceptors;
     this.dedicatedThreads = dedicatedThreads;
     this.challenge =
         HandshakeChallenge.newBuilder()
             .setNodeId(nodeId)
             .setNonce(createNonce())
-            .setProtocolVersion(versions.max())
+            .setProtocolVersion(ProtocolVersion.CURRENT)
             .build();
   }
 
@@ -87,8 +86,7 @@ final class ServerHandshake extends Handshake {
         HandshakeResponse.newBuilder()
             .setProof(computeProof(SERVER_PURPOSE, challenge, request))
             .build());
-    Connection connection =
-        new Connection(context.channel(), request.getNodeId(), request.getProtocolVersion());
+    Connection connection = new Connection(context.channel(), request.getNodeId());
     ConnectionAcceptor acceptor = Objects.requireNonNull(acceptors.get(request.getKind()));
     openConnection(context, connection, acceptor.acceptConnection(connection));
   }
@@ -106,9 +104,10 @@ final class ServerHandshake extends Handshake {
   }
 
   private Optional<String> findRefusal(HandshakeRequest request) {
-    ProtocolVersions peerVersions = ProtocolVersions.ofRequest(request);
-    if (!versions.sharesVersion(peerVersions)) {
-      return Optional.of("protocol version is %s; expected %s".formatted(peerVersions, versions));
+    Optional<String> mismatch =
+        ProtocolVersion.findMismatch(request.getNodeId(), request.getProtocolVersion());
+    if (mismatch.isPresent()) {
+      return mismatch;
     }
     if (!isEqualProof(computeProof(CLIENT_PURPOSE, challenge, request), request.getProof())) {
       return Optional.of("the node token is wrong");

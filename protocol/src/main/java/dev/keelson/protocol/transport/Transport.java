@@ -119,15 +119,7 @@ public final class Transport implements AutoCloseable {
   public TransportServer listen(
       NodeAddress bindAddress, Map<ConnectionKind, ConnectionAcceptor> acceptors)
       throws IOException {
-    return listen(bindAddress, acceptors, () -> ProtocolVersions.CURRENT);
-  }
 
-  /** Like {@link #listen(NodeAddress, Map)}, for peers that share one of {@code versions}. */
-  public TransportServer listen(
-      NodeAddress bindAddress,
-      Map<ConnectionKind, ConnectionAcceptor> acceptors,
-      Supplier<ProtocolVersions> versions)
-      throws IOException {
     Optional<SslContext> serverTls =
         credentials.tlsFiles().map(files -> files.createServerContext(ClientAuth.REQUIRE));
     ChannelFuture binding =
@@ -140,9 +132,7 @@ public final class Transport implements AutoCloseable {
             .childHandler(
                 createInitializer(
                     serverTls,
-                    () ->
-                        new ServerHandshake(
-                            credentials, nodeId, acceptors, dedicatedThreads, versions.get())))
+                    () -> new ServerHandshake(credentials, nodeId, acceptors, dedicatedThreads)))
             .bind(bindAddress.toSocketAddress())
             .awaitUninterruptibly();
     if (!binding.isSuccess()) {

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import com.google.protobuf.StringValue;
 import io.netty.buffer.ByteBuf;
@@ -14,6 +15,8 @@ import io.netty.channel.DefaultFileRegion;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.ConnectException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -187,6 +190,43 @@ class TransportTest {
         "cluster id is 'cluster-b'; expected 'cluster-a'");
     assertRefused(connect(CREDENTIALS, address, ConnectionKind.CONTROL), "kind CONTROL");
     assertThat(serverHandler.opened).isNotDone();
+  }
+
+  @Test
+  void refusesClientOfAnotherRelease() throws Exception {
+    NodeAddress address = startServer(CREDENTIALS);
+    try (Socket socket = new Socket(address.host(), address.port())) {
+      writeFrame(
+          socket, HandshakeRequest.newBuilder().setNodeId("old").setProtocolVersion(7).build());
+
+      assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+          .contains("node old has protocol version 7; expected 8", "stop all nodes");
+    }
+    assertThat(serverHandler.opened).isNotDone();
+  }
+
+  @Test
+  void refusesServerOfAnotherRelease() throws Exception {
+    try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      CompletableFuture<Connection> attempt =
+          connect(
+              CREDENTIALS,
+              NodeAddress.createLoopback(server.getLocalPort()),
+              ConnectionKind.SHUFFLE);
+      try (Socket socket = server.accept()) {
+        writeFrame(
+            socket, HandshakeChallenge.newBuilder().setNodeId("old").setProtocolVersion(7).build());
+
+        assertRefused(attempt, "node old has protocol version 7; expected 8");
+      }
+    }
+  }
+
+  private static void writeFrame(Socket socket, MessageLite header) throws IOException {
+    DataOutputStream output = new DataOutputStream(socket.getOutputStream());
+    output.writeInt(header.getSerializedSize());
+    output.writeInt(0);
+    header.writeTo(output);
   }
 
   @Test

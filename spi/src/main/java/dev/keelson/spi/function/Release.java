@@ -8,9 +8,10 @@ public enum Release {
   SECOND("272d3c3b"),
   THIRD("6661d097"),
   FOURTH("e39a200f"),
-  FIFTH("this release");
+  FIFTH("f8fc715c"),
+  SIXTH("this release");
 
-  public static final Release CURRENT = FIFTH;
+  public static final Release CURRENT = SIXTH;
 
   private final String displayName;
 

@@ -44,9 +44,7 @@ final class CatalogUpgradeTest {
       @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws Exception {
     UpgradeFixture fixture = UpgradeFixture.readArchive(UpgradeFixture.getArchivePath("e39a200f"));
     try (UpgradeServices services = new UpgradeServices(fixture.files());
-        ProcessCluster cluster =
-            fixture.startCluster(
-                directory, services, Map.of("upgrade.activation-delay-millis", "1"))) {
+        ProcessCluster cluster = fixture.startCluster(directory, services)) {
       for (String viewName : List.of("all_fees", "maintained_fees", "refreshed_fees")) {
         Conditions.waitUntil(
             "the leader has recorded the inputs of " + viewName,

@@ -122,6 +122,7 @@ final class ProtocolSevenUpgradeTest {
   void commitsUndecidedLoadOnceWithItsPinnedFileAndTime() throws Exception {
     JobStatus job = client.waitForJob(fixture.getJobId(InterruptedJobs.UNDECIDED_LOAD), _ -> {});
     assertThat(job.state()).as("%s", job).isEqualTo(JobState.SUCCEEDED);
+    assertThat(client.getJobLog(job.id())).asString().contains("runs all its tasks again");
     // The load key has been used, so this adds no row.
     runner.runJob(SubmitJobRequest.forScript(InterruptedJobs.UNDECIDED_LOAD_SCRIPT));
 
@@ -137,13 +138,13 @@ final class ProtocolSevenUpgradeTest {
             services.queryText(
                 "SELECT array_agg(k ORDER BY k) FROM " + InterruptedJobs.UNDECIDED_LOAD))
         .isEqualTo("{1,2}");
-    String tableUri = UpgradeJob.ROOT_URI + "/tables/" + InterruptedJobs.UNDECIDED_LOAD;
-    String rowCountScript =
-        "CREATE TABLE files (k INT) WITH ('connector' = 'filesystem', 'path' = '%s/*/*.parquet', 'format' = 'parquet'); SELECT COUNT(*) FROM files"
-            .formatted(tableUri);
+    String tablePath = "/tables/" + InterruptedJobs.UNDECIDED_LOAD;
+    List<String> stagedUris =
+        fixture.listObjectUris().stream().filter(uri -> uri.contains(tablePath)).toList();
+    assertThat(stagedUris).isNotEmpty();
     Conditions.waitUntil(
-        "the files that the release has staged are deleted",
-        () -> runner.runQuery(rowCountScript).equals(List.of(List.of("2"))));
+        "the files that f8fc715c has staged are deleted",
+        () -> stagedUris.stream().allMatch(uri -> services.getStore().getMetadata(uri).isEmpty()));
   }
 
   private void insertWeights(String row) {

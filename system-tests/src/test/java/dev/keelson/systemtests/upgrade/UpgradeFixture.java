@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.keelson.cli.cluster.ClusterSettings;
 import dev.keelson.cli.cluster.LocalCluster;
+import dev.keelson.formats.io.ParallelRequests;
 import dev.keelson.storage.ObjectMetadata;
 import dev.keelson.storage.ObjectStores;
 import dev.keelson.systemtests.harness.ProcessCluster;
@@ -13,7 +14,6 @@ import dev.keelson.testservices.LoopbackPorts;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -97,14 +97,21 @@ record UpgradeFixture(Map<String, byte[]> files) {
     }
   }
 
+  List<String> listObjectUris() {
+    return files.keySet().stream()
+        .filter(name -> name.startsWith(OBJECT_PREFIX))
+        .map(UpgradeFixture::getObjectUri)
+        .toList();
+  }
+
+  private static String getObjectUri(String fileName) {
+    return UpgradeJob.ROOT_URI + "/" + fileName.substring(OBJECT_PREFIX.length());
+  }
+
   void extractObjects(ObjectStores store) {
-    files.forEach(
-        (name, content) -> {
-          if (name.startsWith(OBJECT_PREFIX)) {
-            store.writeObject(
-                UpgradeJob.ROOT_URI + "/" + name.substring(OBJECT_PREFIX.length()), content);
-          }
-        });
+    ParallelRequests.runInParallel(
+        files.keySet().stream().filter(name -> name.startsWith(OBJECT_PREFIX)).toList(),
+        name -> store.writeObject(getObjectUri(name), requireNonNull(files.get(name))));
   }
 
   void putCluster(Path directory) throws IOException {
@@ -131,21 +138,13 @@ record UpgradeFixture(Map<String, byte[]> files) {
    * Imports the fixture into {@code services}, and starts this build on it in {@code directory}.
    */
   ProcessCluster startCluster(Path directory, UpgradeServices services) throws Exception {
-    return startCluster(directory, services, Map.of());
-  }
 
-  ProcessCluster startCluster(
-      Path directory, UpgradeServices services, Map<String, String> extraOptions) throws Exception {
     services.importFiles(files);
     extractCluster(directory);
     ClusterSettings settings = LocalCluster.open(directory).getDefinition().settings();
-    Map<String, String> options = new HashMap<>(settings.options());
-    options.putAll(extraOptions);
+
     return new ProcessCluster(
-        directory,
-        settings.withOptions(options),
-        ProxyNetwork.Scope.NO_LINKS,
-        services.getNodeEnvironment());
+        directory, settings, ProxyNetwork.Scope.NO_LINKS, services.getNodeEnvironment());
   }
 
   /** Writes the cluster directory, with free ports in place of those that the release used. */

@@ -52,7 +52,7 @@ final class StageRuntime {
   private long meanRunMicros = INITIAL_RUN_MICROS;
 
   StageRuntime(StageDefinition definition, MemoryManager memoryManager) {
-    this.definition = PreviousKernels.selectKernels(definition);
+    this.definition = definition;
     this.memoryManager = memoryManager;
   }
 

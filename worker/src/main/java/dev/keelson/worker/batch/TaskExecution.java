@@ -287,13 +287,7 @@ final class TaskExecution implements AttemptBody {
       int nodeIndex, ScanNode scan, List<Expression> conditions, BatchConsumer output) {
     int[] columns = scan.getColumnsList().stream().mapToInt(Integer::intValue).toArray();
     TableSource.Bounded source =
-        (TableSource.Bounded)
-            services
-                .connectors()
-                .createSource(
-                    stage.getSettings().getReleaseNumber() == 0
-                        ? scan.getTable().toBuilder().setHasFormerValues(true).build()
-                        : scan.getTable());
+        (TableSource.Bounded) services.connectors().createSource(scan.getTable());
     Predicate<ByteString> canMatch = source.createSplitFilter(conditions);
     List<ScanSplit> splits =
         TaskSplits.listSplits(assignment.getTask(), nodeIndex, scan, source).stream()

@@ -3,13 +3,11 @@ package dev.keelson.worker.runtime;
 import dev.keelson.columnar.BackgroundThreads;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
-import dev.keelson.execution.migration.DeploymentCheck;
 import dev.keelson.formats.io.RangeInput;
 import dev.keelson.protocol.plan.JobSettings;
 import dev.keelson.storage.ObjectMetadata;
 import dev.keelson.storage.ObjectStore;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.concurrent.ConcurrentHashMap;
@@ -35,7 +33,7 @@ public final class JobClassLoaders {
    * Returns the job's loader. The first call downloads the JARs, so it belongs on a task thread.
    */
   public ClassLoader getClassLoader(String jobId, JobSettings settings) {
-    if (listJarUris(settings).isEmpty()) {
+    if (settings.getJarUrisList().isEmpty()) {
       return JobClassLoaders.class.getClassLoader();
     }
     if (Thread.currentThread() instanceof TaskThread thread) {
@@ -45,12 +43,6 @@ public final class JobClassLoaders {
     return loadersByJob
         .computeIfAbsent(jobId, _ -> new LazyLoader())
         .getOrCreate(() -> createLoader(jobId, settings));
-  }
-
-  private static List<String> listJarUris(JobSettings settings) {
-    return settings.getJarUrisList().stream()
-        .filter(uri -> !uri.equals(DeploymentCheck.UPGRADE_MARKER_URI))
-        .toList();
   }
 
   /** Deletes the JARs of an ended job, and lets its classes be unloaded. Does not block. */
@@ -69,7 +61,7 @@ public final class JobClassLoaders {
   private UserClassLoader createLoader(String jobId, JobSettings settings) {
     UserClassLoader loader = new UserClassLoader("job-" + jobId);
     try {
-      for (String uri : listJarUris(settings)) {
+      for (String uri : settings.getJarUrisList()) {
         ObjectMetadata jar =
             objectStore
                 .getMetadata(uri)

@@ -1,8 +1,6 @@
 package dev.keelson.worker.stream;
 
 import dev.keelson.columnar.ErrorCode;
-import dev.keelson.columnar.KeelsonException;
-import dev.keelson.execution.migration.DeploymentCheck;
 import dev.keelson.protocol.FailureCodec;
 import dev.keelson.protocol.control.StreamReport;
 import dev.keelson.protocol.control.StreamTaskId;
@@ -45,12 +43,7 @@ final class LocalExecution implements StreamTask.Listener {
   }
 
   void startTasks() {
-    try {
-      DeploymentCheck.verifyDeployment(context.deployment());
-    } catch (KeelsonException e) {
-      failExecution(FailureCodec.encodeFailure(e), "");
-      return;
-    }
+
     context.network().connectProducers(context.services().dataTransport());
     for (StreamTaskId id : context.topology().listTasks()) {
       if (context.topology().getSlot(id).getWorkerId().equals(context.services().workerId())) {

@@ -133,11 +133,16 @@ final class ResumeChanges {
           ". Only a condition on updated rows prevents the new plan; if its results are the same, accept %s instead"
               .formatted(REPLANNED_CONDITIONS);
     }
-    if (isUpgrade || !predecessor.isScriptUnchanged()) {
+    if (precedesFifthRelease() || !predecessor.isScriptUnchanged()) {
       report.addChange("earlier-plan", description);
     } else {
       warnings.add(description);
     }
+  }
+
+  /** f8fc715c has already required the acceptance of an earlier plan and of unrecorded tables. */
+  private boolean precedesFifthRelease() {
+    return stored.getRelease().isBefore(Release.FIFTH);
   }
 
   private boolean hasOtherOutputs() {
@@ -151,7 +156,8 @@ final class ResumeChanges {
 
   private void addUnrecordedTables() {
     ReloadMode reloadMode = ResumedStream.getReloadMode(resume.plan());
-    if (reloadMode == ReloadMode.UNCHANGED || !(isUpgrade || predecessor.isPlanReconstructed())) {
+    if (reloadMode == ReloadMode.UNCHANGED
+        || !(precedesFifthRelease() || predecessor.isPlanReconstructed())) {
       return;
     }
     StateDescription description = StateDescriber.describePlan(runningPlan);

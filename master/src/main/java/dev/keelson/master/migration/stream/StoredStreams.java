@@ -62,7 +62,6 @@ public final class StoredStreams {
                         FirstReleaseFunctions.convertPlan(plan.getStream()), change)));
     report.requireAcceptance(List.of());
     return plan.toBuilder()
-        .setSettings(plan.getSettings().toBuilder().setReleaseNumber(Release.CURRENT.getNumber()))
         .setStream(
             MeaningChanges.selectFormerKernels(
                 plan.getStream(), submission.getSuppressedChangeIdsList()))
