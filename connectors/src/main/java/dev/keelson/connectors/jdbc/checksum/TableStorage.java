@@ -1,5 +1,7 @@
 package dev.keelson.connectors.jdbc.checksum;
 
+import dev.keelson.connectors.jdbc.metadata.SqlStatement;
+import com.google.common.collect.ObjectArrays;
 import com.google.common.collect.Lists;
 import dev.keelson.connectors.jdbc.metadata.SqlSession;
 import dev.keelson.connectors.jdbc.metadata.TableName;
@@ -68,34 +70,36 @@ public record TableStorage(SqlSession session, TableName name) {
             List::getFirst);
     for (String table : tables) {
       if (session.hasRows(
-          "ONLY %s WHERE age(xmin) %s age(CAST('%d' AS xid))"
-              .formatted(table, operator, transactionId))) {
+          "ONLY %s WHERE age(xmin) %s age(CAST(CAST(? AS text) AS xid))".formatted(table, operator),
+          transactionId)) {
         return true;
       }
     }
     return tables.isEmpty() && session.hasRows(name.getQualifiedName());
   }
 
-  /** Returns the id that precedes those of the current transaction's rows. */
-  public long readPrecedingTransactionId() throws SQLException {
-    return Long.parseLong(session.queryText("SELECT (txid_current() - 1) % 4294967296"));
+  /** Selects the id that precedes those of the current transaction's rows. */
+  public SqlStatement selectPrecedingTransactionId() throws SQLException {
+    return session.submit("SELECT (txid_current() - 1) % 4294967296");
   }
 
   /**
-   * Returns the latest id from {@code minId} to {@code maxId} that precedes every other running
-   * transaction which writes the table.
+   * Selects the latest id from {@code minId} to the {@code xmin} of a marker that precedes every
+   * other running transaction which writes the table.
    */
-  public long readWriterHorizon(long minId, long maxId) throws SQLException {
-    return Long.parseLong(
-        session.queryText(
-            TableName.WITH_RELATED_TABLES
-                + """
-                SELECT (txid_current() - least(age(CAST(? AS xid)), greatest(age(CAST(? AS xid)), max(age(backend_xid)) + 1))) % 4294967296
-                FROM pg_locks JOIN pg_stat_activity USING (pid)
-                WHERE datname = current_database() AND relation IN (TABLE related) AND mode = 'RowExclusiveLock' AND pid <> pg_backend_pid()
-                """,
-            name.getQualifiedName(),
-            Long.toString(minId),
-            Long.toString(maxId)));
+  public SqlStatement selectWriterHorizon(long minId, String markerQuery, Object... markerParameters)
+      throws SQLException {
+    return session.submit(
+        TableName.WITH_RELATED_TABLES
+            + """
+            SELECT (txid_current() - least(age(CAST(? AS xid)), greatest((SELECT age(xmin) FROM (%s) marker LIMIT 1), max(age(backend_xid)) + 1))) %% 4294967296
+            FROM pg_locks JOIN pg_stat_activity USING (pid)
+            WHERE datname = current_database() AND relation IN (TABLE related) AND mode = 'RowExclusiveLock' AND pid <> pg_backend_pid()
+            """
+                .formatted(markerQuery),
+        ObjectArrays.concat(
+            new Object[] {name.getQualifiedName(), Long.toString(minId)},
+            markerParameters,
+            Object.class));
   }
 }

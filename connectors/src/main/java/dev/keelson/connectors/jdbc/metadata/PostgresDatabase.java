@@ -134,12 +134,19 @@ public final class PostgresDatabase {
         || isRaisedByUserCode(failure, state);
   }
 
+  /** Returns whether {@code failure} is an outage, a deadlock or a lock timeout. */
+  static boolean isTransient(SQLException failure) {
+    return TRANSIENT_STATE
+        .matcher(Objects.requireNonNullElse(failure.getSQLState(), "08000"))
+        .matches();
+  }
+
   /**
    * A trigger may choose any SQLSTATE, and only one that names a transient condition is retried.
    */
   private static boolean isRaisedByUserCode(SQLException failure, String state) {
     return isRaisedBy(failure, "exec_stmt_raise")
-        ? !TRANSIENT_STATE.matcher(state).matches()
+        ? !isTransient(failure)
         : failure instanceof PSQLException error
             && error.getServerErrorMessage() != null
             && !SERVER_STATE.matcher(state).matches();

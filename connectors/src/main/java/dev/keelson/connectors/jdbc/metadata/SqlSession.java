@@ -1,51 +1,207 @@
 package dev.keelson.connectors.jdbc.metadata;
 
+import java.util.stream.Stream;
 import com.google.common.collect.Lists;
 import java.sql.Connection;
-import java.sql.PreparedStatement;
-import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.SQLWarning;
 import java.sql.Savepoint;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.postgresql.util.PSQLWarning;
 
 /**
  * Runs parameterized statements on one connection.
  *
- * @param database lets a {@link SessionWatchdog} open a second connection
+ * <p>After {@link #startPipeline}, statements are collected, and sent together when the caller
+ * needs a result that cannot be predicted. Until then {@link #execute} returns the previous
+ * transaction's result, which the pipeline compares with the actual one. A difference or an error
+ * causes a {@link PipelineAbortedException}. The caller must therefore call {@link #flushPipeline}
+ * before any effect outside the transaction. See journal/commit-pipeline.md.
  */
-public record SqlSession(Connection connection, Optional<PostgresDatabase> database) {
+public final class SqlSession {
   private static final Duration UNBOUNDED_STATEMENT_TIMEOUT = Duration.ofHours(1);
+
+  private static final List<String> LOCAL_SETTINGS =
+      List.of(
+          "TimeZone = 'UTC'",
+          "IntervalStyle = iso_8601",
+          "extra_float_digits = 3",
+          "bytea_output = hex",
+          "array_nulls = on",
+          "quote_all_identifiers = off",
+          "client_min_messages = warning",
+          "lock_timeout = '10s'",
+          "idle_in_transaction_session_timeout = '10s'",
+          "jit = off");
+
+  private final Connection connection;
+  private final Optional<PostgresDatabase> database;
+  private final ResultPredictions predictions;
+  private final Map<List<Object>, SqlStatement> nextPredictionsByQuery = new HashMap<>();
+  private @Nullable StatementPipeline pipeline;
+  private int savepointCount;
 
   public SqlSession(Connection connection) {
     this(connection, Optional.empty());
+  }
+
+  /** {@code database} lets a {@link SessionWatchdog} open a second connection. */
+  public SqlSession(Connection connection, Optional<PostgresDatabase> database) {
+    this(connection, database, new ResultPredictions());
+  }
+
+  /** Creates a session that records its results in {@code predictions}. */
+  public SqlSession(
+      Connection connection, Optional<PostgresDatabase> database, ResultPredictions predictions) {
+    this.connection = connection;
+    this.database = database;
+    this.predictions = predictions;
+  }
+
+  /** The direct use of the connection must follow {@link #flushPipeline}. */
+  public Connection connection() {
+    return connection;
+  }
+
+  public Optional<PostgresDatabase> database() {
+    return database;
   }
 
   public static String quoteIdentifier(String name) {
     return '"' + name.replace("\"", "\"\"") + '"';
   }
 
-  /** Returns the text of the result's rows, which have no NULL; nothing if there is no result. */
+  public void startPipeline() {
+    pipeline = new StatementPipeline(connection, predictions);
+  }
+
+  public boolean isPipelined() {
+    return pipeline != null;
+  }
+
+  /** Announces statements that may return, or raise a notice for, each of many rows. */
+  public void expectLongResponses() {
+    if (pipeline != null) {
+      pipeline.expectLongResponses();
+    }
+  }
+
+  public long getPipelineBytes() {
+    return pipeline == null ? 0 : pipeline.getByteCount();
+  }
+
+  /** Executes the collected statements, verifies their predictions, and runs their actions. */
+  public void flushPipeline() throws SQLException {
+    if (pipeline != null) {
+      var _ = pipeline.flushStatements();
+    }
+  }
+
+  /**
+   * Returns the text of the result's rows, which have no NULL; nothing if there is no result. A
+   * pipeline predicts them, so this suits a result that is the same in most transactions.
+   */
   public List<List<String>> execute(String sql, Object... parameters) throws SQLException {
-    try (PreparedStatement statement = connection.prepareStatement(sql)) {
-      bindParameters(statement, parameters);
-      List<List<String>> rows = new ArrayList<>();
-      if (statement.execute()) {
-        try (ResultSet result = statement.getResultSet()) {
-          while (result.next()) {
-            List<String> row = new ArrayList<>();
-            for (int index = 1; index <= result.getMetaData().getColumnCount(); index++) {
-              row.add(result.getString(index));
-            }
-            rows.add(row);
-          }
-        }
-      }
+    List<Object> key = ResultPredictions.createKey(sql, parameters);
+    Optional<List<List<String>>> predictedRows =
+        pipeline == null ? Optional.empty() : predictions.findRows(key);
+    if (predictedRows.isEmpty()) {
+      List<List<String>> rows = executeNow(sql, parameters).getRows();
+      predictions.recordRows(key, rows);
       return rows;
     }
+    SqlStatement statement = submit(sql, parameters);
+    runAfterResults(
+        () -> {
+          if (!statement.getRows().equals(predictedRows.get())) {
+            throw new PipelineAbortedException("The result has changed: " + sql);
+          }
+        });
+    return predictedRows.get();
+  }
+
+  /** Returns the statement with its actual result, which costs a round trip. */
+  public SqlStatement executeNow(String sql, Object... parameters) throws SQLException {
+    SqlStatement statement = submit(sql, parameters);
+    flushPipeline();
+    return statement;
+  }
+
+  /** Executes a statement whose result is needed only within {@link #runAfterResults}. */
+  public SqlStatement submit(String sql, Object... parameters) throws SQLException {
+    SqlStatement statement = new SqlStatement(sql, parameters);
+    if (pipeline != null) {
+      pipeline.addStatement(statement);
+    } else if (!SqlStatement.executeStatements(connection, List.of(statement)).isEmpty()) {
+      predictions.recordNotices();
+    }
+    return statement;
+  }
+
+  /** Runs {@code action} once all earlier statements and actions have succeeded. */
+  public void runAfterResults(SqlAction action) throws SQLException {
+    if (pipeline != null) {
+      pipeline.addAction(action);
+    } else {
+      action.execute();
+    }
+  }
+
+  /** Makes the query's current result the prediction for the next transaction. */
+  public void refreshPrediction(String sql, Object... parameters) throws SQLException {
+    nextPredictionsByQuery.put(
+        ResultPredictions.createKey(sql, parameters), submit(sql, parameters));
+  }
+
+  /** Returns the name of the new savepoint. */
+  public String setSavepoint() throws SQLException {
+    String name = "keelson_" + ++savepointCount;
+    submit("SAVEPOINT " + name);
+    return name;
+  }
+
+  public void releaseSavepoint(String name) throws SQLException {
+    submit("RELEASE SAVEPOINT " + name);
+  }
+
+  /** Also ends the pipeline, so that each further error is thrown by its own statement. */
+  public void rollBackToSavepoint(String name) throws SQLException {
+    flushPipeline();
+    pipeline = null;
+    submit("ROLLBACK TO SAVEPOINT " + name);
+  }
+
+  /** Commits the transaction, in one round trip with the statements that no action awaits. */
+  public void commitTransaction() throws SQLException {
+    while (hasUnverifiedResults()) {
+      flushPipeline();
+    }
+    List<SQLWarning> notices;
+    if (pipeline != null) {
+      pipeline.addStatement(new SqlStatement("COMMIT"));
+      notices = pipeline.flushStatements();
+    } else {
+      notices = SqlStatement.executeStatements(connection, List.of(new SqlStatement("COMMIT")));
+    }
+    // PostgreSQL reports a cancelled wait for the synchronous standby as a success with a warning.
+    for (SQLWarning notice : notices) {
+      if (notice instanceof PSQLWarning warning
+          && "SyncRepWaitForLSN".equals(warning.getServerErrorMessage().getRoutine())) {
+        throw warning;
+      }
+    }
+    nextPredictionsByQuery.forEach((key, query) -> predictions.recordRows(key, query.getRows()));
+  }
+
+  /** If true, a failure of the caller may stem from a wrong prediction. */
+  public boolean hasUnverifiedResults() {
+    return pipeline != null && pipeline.hasActions();
   }
 
   /**
@@ -54,33 +210,18 @@ public record SqlSession(Connection connection, Optional<PostgresDatabase> datab
    */
   public Optional<List<List<String>>> tryExecute(String sql, Set<String> expectedStates)
       throws SQLException {
-    Savepoint savepoint = connection.setSavepoint();
+    String savepoint = setSavepoint();
     Optional<List<List<String>>> rows = Optional.empty();
     try {
-      rows = Optional.of(execute(sql));
+      rows = Optional.of(executeNow(sql).getRows());
     } catch (SQLException e) {
       if (!expectedStates.contains(String.valueOf(e.getSQLState()))) {
         throw e;
       }
-      connection.rollback(savepoint);
+      rollBackToSavepoint(savepoint);
     }
-    connection.releaseSavepoint(savepoint);
+    releaseSavepoint(savepoint);
     return rows;
-  }
-
-  /** Returns the number of rows that the statement changed. */
-  public long executeUpdate(String sql, Object... parameters) throws SQLException {
-    try (PreparedStatement statement = connection.prepareStatement(sql)) {
-      bindParameters(statement, parameters);
-      return statement.executeLargeUpdate();
-    }
-  }
-
-  private static void bindParameters(PreparedStatement statement, Object[] parameters)
-      throws SQLException {
-    for (int index = 0; index < parameters.length; index++) {
-      statement.setObject(index + 1, parameters[index]);
-    }
   }
 
   /**
@@ -91,17 +232,17 @@ public record SqlSession(Connection connection, Optional<PostgresDatabase> datab
    * serve.
    */
   public void beginTransaction(String characteristics) throws SQLException {
-    execute(
-        """
-        SET TRANSACTION %s; SET LOCAL TimeZone = 'UTC'; SET LOCAL IntervalStyle = iso_8601;
-        SET LOCAL extra_float_digits = 3; SET LOCAL bytea_output = hex; SET LOCAL array_nulls = on;
-        SET LOCAL quote_all_identifiers = off; SET LOCAL client_min_messages = warning;
-        SET LOCAL lock_timeout = '10s'; SET LOCAL idle_in_transaction_session_timeout = '10s'; SET LOCAL jit = off
-        """
-            .formatted(characteristics));
+    List<String> commands =
+        Stream.concat(
+                Stream.of("SET TRANSACTION " + characteristics),
+                LOCAL_SETTINGS.stream().map(setting -> "SET LOCAL " + setting))
+            .toList();
+    for (String sql : pipeline == null ? List.of(String.join("; ", commands)) : commands) {
+      submit(sql);
+    }
     // A dump that was restored through a pooler leaves its session without a search path.
     if (Set.of("", "\"\"").contains(queryText("SHOW search_path"))) {
-      execute("SET LOCAL search_path TO DEFAULT");
+      submit("SET LOCAL search_path TO DEFAULT");
     }
   }
 
@@ -109,15 +250,28 @@ public record SqlSession(Connection connection, Optional<PostgresDatabase> datab
    * Runs a statement whose time grows with the table, so that the socket timeout cannot bound it.
    */
   public List<List<String>> executeUnbounded(String sql, Object... parameters) throws SQLException {
-    return runUnbounded(_ -> execute(sql, parameters));
+    return runUnbounded(session -> session.execute(sql, parameters));
+  }
+
+  /**
+   * Runs a statement that is only rarely long. A pipeline bounds it by the socket timeout, and the
+   * publisher that repeats the commit after that failure starts without a pipeline.
+   */
+  public List<List<String>> executePipelinedOrUnbounded(String sql, Object... parameters)
+      throws SQLException {
+    return pipeline != null
+        ? execute(sql, parameters)
+        : runUnbounded(_ -> execute(sql, parameters));
   }
 
   /** Runs {@code query} for as long as the server has this session, within a transaction. */
   public <T> T runUnbounded(PostgresDatabase.Query<T> query) throws SQLException {
+    flushPipeline();
+    SqlSession directSession = new SqlSession(connection, database);
     int timeoutMillis = connection.getNetworkTimeout();
-    try (SessionWatchdog _ = new SessionWatchdog(this, Duration.ofMillis(timeoutMillis))) {
+    try (SessionWatchdog _ = new SessionWatchdog(directSession, Duration.ofMillis(timeoutMillis))) {
       connection.setNetworkTimeout(Runnable::run, (int) UNBOUNDED_STATEMENT_TIMEOUT.toMillis());
-      return query.execute(this);
+      return query.execute(directSession);
     } finally {
       if (!connection.isClosed()) {
         connection.setNetworkTimeout(Runnable::run, timeoutMillis);
@@ -126,8 +280,8 @@ public record SqlSession(Connection connection, Optional<PostgresDatabase> datab
   }
 
   /** The scan may have to pass any number of deleted rows. */
-  public boolean hasRows(String qualifiedName) throws SQLException {
-    return !executeUnbounded("SELECT FROM %s LIMIT 1".formatted(qualifiedName)).isEmpty();
+  public boolean hasRows(String fromClause, Object... parameters) throws SQLException {
+    return !executePipelinedOrUnbounded("SELECT FROM %s LIMIT 1".formatted(fromClause), parameters).isEmpty();
   }
 
   public String queryText(String sql, Object... parameters) throws SQLException {

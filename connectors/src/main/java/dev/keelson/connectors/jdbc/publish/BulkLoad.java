@@ -19,17 +19,6 @@ record BulkLoad(
     RowStatements statements, CopyEncoder encoder, boolean hasChecksum, CopyStatement copy) {
   private static final int SAMPLE_ROW_COUNT = 128;
 
-  /**
-   * COPY ignores rules and refuses row security, and a trigger may store another row than it got.
-   */
-  private static final String IS_PLAIN_TABLE =
-      """
-      SELECT bool_and(relkind IN ('r', 'p') AND NOT relhasrules AND NOT row_security_active(oid)
-          AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = pg_class.oid AND NOT tgisinternal))
-        AND current_setting('server_encoding') = 'UTF8'
-      FROM pg_class WHERE oid IN (SELECT CAST(? AS regclass) UNION SELECT relid FROM pg_partition_tree(CAST(? AS regclass)))
-      """;
-
   /** Some C libraries take the bytes A0 and 85 for spaces, which changes the text of a row. */
   private static final String QUOTES_ONLY_ASCII =
       "SELECT length(CAST(ROW(chr(224) || chr(261)) AS text)) = 4";
@@ -45,7 +34,8 @@ record BulkLoad(
     RowBatch sample = takeSample(rows);
     if (encoder == null
         || !encoder.supportsRows(sample)
-        || !session.queryBoolean(IS_PLAIN_TABLE, tableName, tableName)) {
+        || !statements.isPlainTable()
+        || !session.queryText("SHOW server_encoding").equals("UTF8")) {
       return Optional.empty();
     }
     if (rowHash.isPresent()
@@ -91,6 +81,7 @@ record BulkLoad(
       copy.finishStatement();
       return Optional.empty();
     }
+    statements.getSession().flushPipeline();
     copy.addRows(rows);
     return Optional.of(hasChecksum ? encoder.computeChecksum(rows) : RowChecksum.ZERO);
   }

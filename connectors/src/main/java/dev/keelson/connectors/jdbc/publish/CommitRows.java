@@ -1,5 +1,6 @@
 package dev.keelson.connectors.jdbc.publish;
 
+import dev.keelson.connectors.jdbc.metadata.SqlSession;
 import com.google.protobuf.ByteString;
 import dev.keelson.columnar.MemoryReservation;
 import dev.keelson.columnar.ResultFile;
@@ -31,15 +32,19 @@ final class CommitRows {
   /** For fewer rows, the queries that precede a {@link BulkLoad} take longer than it saves. */
   private static final int MIN_BULK_ROW_COUNT = 2048;
 
-  /** Most upserts of fewer rows replace some rows, which would make a COPY fail. */
-  private static final int MIN_COPIED_UPSERT_ROW_COUNT = 10_000;
+  /**
+   * Most upserts of fewer rows replace some rows, which would make a COPY fail. A pipeline sends
+   * that many rows with INSERT, because a COPY needs round trips of its own.
+   */
+  private static final int MIN_LARGE_ROW_COUNT = 10_000;
 
   private final PostgresSinkDefinition sink;
+  private final SqlSession session;
   private final RowStatements statements;
   private final Iterable<ByteString> pendingWrites;
   private final Optional<RejectedRowHandler> rejectedRowHandler;
   private final Optional<RowHash> rowHash;
-  private RowChecksum change = RowChecksum.ZERO;
+  private boolean isLarge;
   private Optional<BulkLoad> load = Optional.empty();
 
   @FunctionalInterface
@@ -56,6 +61,7 @@ final class CommitRows {
     this.rowHash = rowHash;
     this.sink = sink;
     this.statements = statements;
+    session = statements.getSession();
     pendingWrites = member.commit().pendingWrites();
     rejectedRowHandler = member.rejectedRowHandler();
   }
@@ -70,10 +76,13 @@ final class CommitRows {
 
   /** After {@code ROW_REJECTED}, the caller must roll the batch back. */
   void applyBatch(RowBatch batch) throws SQLException {
-    change =
-        change.addRows(
-            statements.applyBatch(
-                batch, rowHash, rows -> load.flatMap(hasher -> hasher.tryComputeChecksum(rows))));
+    statements.applyBatch(
+        batch, rowHash, rows -> load.flatMap(hasher -> hasher.tryComputeChecksum(rows)));
+  }
+
+  /** Returns whether {@link #applyAllBatches} has written many rows. */
+  boolean isLarge() {
+    return isLarge;
   }
 
   /** After {@code ROW_REJECTED}, the caller must roll all batches back. */
@@ -87,10 +96,9 @@ final class CommitRows {
         throw e;
       }
       // INSERT either replaces the row whose key has failed the COPY, or reports the rejected one.
-      Connection connection = statements.getSession().connection();
-      connection.rollback(attempt.savepoint);
-      connection.releaseSavepoint(attempt.savepoint);
-      change = attempt.savedChange;
+      session.rollBackToSavepoint(attempt.savepoint);
+      session.releaseSavepoint(attempt.savepoint);
+      statements.setChange(attempt.savedChange);
       AtomicLong rowCount = new AtomicLong();
       readBatches(
           batch -> {
@@ -108,10 +116,10 @@ final class CommitRows {
   private final class LoadAttempt implements BatchAction {
     private boolean usesCopy;
     private long rowCount;
-    private long nextSegmentRowCount = MIN_BULK_ROW_COUNT;
+    private long nextSegmentRowCount = session.isPipelined() ? MIN_LARGE_ROW_COUNT : MIN_BULK_ROW_COUNT;
 
     // The state at the start of the current segment.
-    @Nullable Savepoint savepoint;
+    @Nullable String savepoint;
     RowChecksum savedChange = RowChecksum.ZERO;
     long savedRowCount;
 
@@ -121,10 +129,11 @@ final class CommitRows {
         startSegment(batch);
       }
       rowCount += batch.getRowCount();
+      isLarge = rowCount >= MIN_LARGE_ROW_COUNT;
       Optional<RowChecksum> loadedRows =
           usesCopy ? load.orElseThrow().tryAddRows(batch) : Optional.empty();
       if (loadedRows.isPresent()) {
-        change = change.addRows(loadedRows.get());
+        statements.setChange(getChange().addRows(loadedRows.get()));
       } else {
         CommitRows.this.applyBatch(batch);
       }
@@ -132,16 +141,16 @@ final class CommitRows {
 
     private void startSegment(RowBatch batch) throws SQLException {
       finishSegment();
-      savepoint = statements.getSession().connection().setSavepoint();
-      savedChange = change;
+      savepoint = session.setSavepoint();
       savedRowCount = rowCount;
+      session.runAfterResults(() -> savedChange = getChange());
       if (load.isEmpty()) {
         load = BulkLoad.prepareLoad(statements, rowHash, batch);
       }
       long endRowCount = rowCount + batch.getRowCount();
       usesCopy =
           load.isPresent()
-              && (sink.mode() != Mode.UPSERT || endRowCount >= MIN_COPIED_UPSERT_ROW_COUNT)
+              && (sink.mode() != Mode.UPSERT || endRowCount >= MIN_LARGE_ROW_COUNT)
               && !load.get().startsWithStoredKeys(batch);
       nextSegmentRowCount = load.isEmpty() ? Long.MAX_VALUE : 2 * endRowCount;
     }
@@ -151,20 +160,19 @@ final class CommitRows {
         load.get().copy().finishStatement();
       }
       if (savepoint != null) {
-        statements.getSession().connection().releaseSavepoint(savepoint);
+        session.releaseSavepoint(savepoint);
         savepoint = null;
       }
     }
   }
 
-  /** Returns the rows that have been written, minus those that have been replaced or deleted. */
   RowChecksum getChange() {
-    return change;
+    return statements.getChange();
   }
 
   /** Follows a rollback to the savepoint at which {@code change} was current. */
   void resetChange(RowChecksum change) {
-    this.change = change;
+    statements.setChange(change);
   }
 
   boolean allowsRejectedRows() {
@@ -175,9 +183,7 @@ final class CommitRows {
    * Returns whether the table has a user's trigger or rule, which may write any row of any table.
    */
   boolean mayWriteOtherRows() throws SQLException {
-    return statements
-        .getSession()
-        .queryBoolean(
+    return session.queryBoolean(
             TableName.WITH_RELATED_TABLES
                 + """
                 SELECT EXISTS (SELECT FROM pg_trigger WHERE tgrelid IN (TABLE related) AND NOT tgisinternal)
@@ -202,7 +208,7 @@ final class CommitRows {
         for (RowBatch batch = reader.readBatch(); batch != null; batch = reader.readBatch()) {
           memory.resize(
               content.length
-                  + TEXT_EXPANSION_FACTOR * batch.getRetainedBytes()
+                  + TEXT_EXPANSION_FACTOR * (batch.getRetainedBytes() + session.getPipelineBytes())
                   + (long) VALUE_OVERHEAD_BYTES * batch.getRowCount() * batch.getColumnCount());
           action.applyBatch(batch);
         }

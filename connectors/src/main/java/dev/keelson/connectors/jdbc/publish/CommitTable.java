@@ -274,7 +274,7 @@ final class CommitTable {
 
   /** Also deletes the row samples of an earlier release. */
   void deleteEntries(Kind... kinds) throws SQLException {
-    session.execute(
+    session.submit(
         "DELETE FROM %s WHERE table_id = 0 AND kind = ANY (CAST(? AS text[]))"
             .formatted(qualifiedName),
         (Object)
@@ -329,7 +329,14 @@ final class CommitTable {
   void replaceEntry(Kind kind, String ownerId, long counter, long digest, boolean hadRows)
       throws SQLException {
     deleteEntries(kind);
-    insertEntry(counter, digest, hadRows, formatKind(kind), ownerId);
+    session.submit(
+        "INSERT INTO %s (counter, digest, had_rows, table_id, kind, owner_id) VALUES (?, ?, ?, 0, ?, ?)"
+            .formatted(qualifiedName),
+        counter,
+        digest,
+        hadRows,
+        formatKind(kind),
+        ownerId);
   }
 
   /**
@@ -338,20 +345,27 @@ final class CommitTable {
    */
   void writeEntry(Kind kind, String ownerId, long counter, long digest, boolean hadRows)
       throws SQLException {
-    Object[] parameters = {counter, digest, hadRows, formatKind(kind), ownerId};
-    if (session.executeUpdate(
-            "UPDATE %s SET counter = ?, digest = ?, had_rows = ? WHERE table_id = 0 AND kind = ? AND owner_id = ?"
-                .formatted(qualifiedName),
-            parameters)
-        == 0) {
-      insertEntry(parameters);
-    }
+    session.submit(
+        """
+        WITH entry (counter, digest, had_rows, kind, owner_id) AS (VALUES (?, ?, ?, CAST(? AS text), CAST(? AS text))),
+        updated AS (
+          UPDATE %1$s stored SET counter = entry.counter, digest = entry.digest, had_rows = entry.had_rows FROM entry
+          WHERE table_id = 0 AND stored.kind = entry.kind AND stored.owner_id = entry.owner_id RETURNING 1)
+        INSERT INTO %1$s (counter, digest, had_rows, kind, owner_id, table_id) SELECT *, 0 FROM entry WHERE NOT EXISTS (TABLE updated)
+        """
+            .formatted(qualifiedName),
+        counter,
+        digest,
+        hadRows,
+        formatKind(kind),
+        ownerId);
   }
 
-  private void insertEntry(Object... parameters) throws SQLException {
-    session.execute(
-        "INSERT INTO %s (counter, digest, had_rows, table_id, kind, owner_id) VALUES (?, ?, ?, 0, ?, ?)"
-            .formatted(qualifiedName),
-        parameters);
+  /** Follows the last write of a stream commit, so that the next one can predict its markers. */
+  void refreshPredictions(FencingToken token) throws SQLException {
+    session.refreshPrediction(createEntryQuery(), formatKind(Kind.EPOCH), token.clusterId());
+    for (Kind kind : STREAM_KINDS) {
+      session.refreshPrediction(createEntryQuery(), formatKind(kind), "");
+    }
   }
 }

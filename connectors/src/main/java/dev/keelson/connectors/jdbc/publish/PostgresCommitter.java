@@ -1,5 +1,7 @@
 package dev.keelson.connectors.jdbc.publish;
 
+import dev.keelson.connectors.jdbc.metadata.ResultPredictions;
+import dev.keelson.connectors.jdbc.metadata.PipelineAbortedException;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.keelson.columnar.ErrorCode;
@@ -41,6 +43,10 @@ public final class PostgresCommitter implements SinkCommitter {
   private final FencingToken token;
   private final PacedScan checksumScan;
   private boolean hasPublished;
+
+  /** The committers that have been in one transaction share an instance. */
+  private ResultPredictions predictions = new ResultPredictions();
+
   private ConnectionPool.@Nullable Lease lease;
 
   @FunctionalInterface
@@ -137,28 +143,51 @@ public final class PostgresCommitter implements SinkCommitter {
     publishGroup(createGroup(commit, Optional.of(handler)));
   }
 
+  /**
+   * Pipelines a stream's commit in three round trips: the locks and checks, the rows and markers,
+   * and the checksums with COMMIT. Whatever the pipeline does not expect, such as an altered table
+   * or a rejected row, is left to a second transaction without a pipeline.
+   */
   @Override
   public void publishGroup(List<GroupMember> members) {
-    runTransaction(
-        Lists.transform(members, PostgresCommitter::getSink),
-        (session, targets) -> {
-          new TableLocks(session, token).lockTables(targets, true);
-          List<TableCommit> tables = listPendingTables(members, targets, false);
-          if (tables.size() < members.size()) {
-            // The marker is visible on a restarted primary even if no synchronous standby has it.
-            // COMMIT
-            // waits for the standby, and so for all earlier commits, only if this transaction
-            // writes.
-            new CommitTable(targets.getFirst()).writeToken(token);
-          }
-          applyCommits(session, tables, false);
-          for (TableCommit table : tables) {
-            table.writeChecksum();
-          }
-          members.forEach(member -> member.commit().writeTracker().beginWrite());
-          return true;
-        });
-    members.forEach(member -> getCommitter(member).hasPublished = true);
+    List<PostgresSinkDefinition> sinks = Lists.transform(members, PostgresCommitter::getSink);
+    List<PostgresCommitter> committers = Lists.transform(members, PostgresCommitter::getCommitter);
+    TransactionBody body = (session, targets) -> publishCommits(session, members, targets);
+    // The first commit creates or replaces the table, so its results predict nothing.
+    if (members.stream().anyMatch(member -> member.commit().sequenceNumber() <= 1)) {
+      runTransaction(sinks, body);
+    } else if (!committers.stream().allMatch(committer -> committer.hasPublished)
+        || !tryTransaction(sinks, body, predictions, true)) {
+      var _ = tryTransaction(sinks, body, predictions, false);
+    }
+    for (PostgresCommitter committer : committers) {
+      committer.hasPublished = true;
+      committer.predictions = predictions;
+    }
+  }
+
+  private boolean publishCommits(
+      SqlSession session, List<GroupMember> members, List<TargetTable> targets)
+      throws SQLException {
+    new TableLocks(session, token).lockTables(targets, true);
+    List<TableCommit> tables = listPendingTables(members, targets, false);
+    if (tables.size() < members.size()) {
+      // The marker is visible on a restarted primary even if no synchronous standby has it. COMMIT
+      // waits for the standby, and so for all earlier commits, only if this transaction writes.
+      new CommitTable(targets.getFirst()).writeToken(token);
+    }
+    applyCommits(session, tables, false);
+    for (TableCommit table : tables) {
+      table.writeChecksum();
+    }
+    session.flushPipeline();
+    for (int index = 0; index < members.size(); index++) {
+      if (members.get(index).commit().isStream()) {
+        new CommitTable(targets.get(index)).refreshPredictions(token);
+      }
+    }
+    members.forEach(member -> member.commit().writeTracker().beginWrite());
+    return true;
   }
 
   /**
@@ -309,6 +338,8 @@ public final class PostgresCommitter implements SinkCommitter {
         tables.add(table);
       }
     }
+    // No row is written under a lock or a token that is only predicted.
+    targets.getFirst().session().flushPipeline();
     if (!isVerification && tables.size() == members.size()) {
       // The transaction of any earlier COMMIT has ended, because this one holds the locks.
       members.forEach(member -> member.commit().writeTracker().reportAbsent());
@@ -326,7 +357,7 @@ public final class PostgresCommitter implements SinkCommitter {
       table.checkTable(isVerification);
     }
     // Only the state after the whole transaction has to satisfy a deferrable constraint.
-    session.execute("SET CONSTRAINTS ALL DEFERRED");
+    session.submit("SET CONSTRAINTS ALL DEFERRED");
     // A script writes a referenced table first, so its rows are deleted last.
     for (TableCommit table : tables.reversed()) {
       table.deleteReplacedRows();
@@ -338,21 +369,28 @@ public final class PostgresCommitter implements SinkCommitter {
   }
 
   private void runTransaction(List<PostgresSinkDefinition> sinks, TransactionBody body) {
+    var _ = tryTransaction(sinks, body, new ResultPredictions(), false);
+  }
+
+  /** Returns false, after a rollback, if the pipeline was aborted. */
+  private boolean tryTransaction(
+      List<PostgresSinkDefinition> sinks,
+      TransactionBody body,
+      ResultPredictions results,
+      boolean isPipelined) {
     boolean hasEnded = false;
     try {
       if (lease == null) {
         lease = sink.database().acquireConnection();
       }
-      SqlSession session = new SqlSession(lease.getConnection(), Optional.of(sink.database()));
-      configureTransaction(session);
-      boolean isCommitted = body.execute(session, resolveTargets(session, sinks));
-      if (isCommitted) {
-        commitTransaction(session.connection());
-      } else {
-        session.connection().rollback();
+      SqlSession session =
+          new SqlSession(lease.getConnection(), Optional.of(sink.database()), results);
+      if (isPipelined) {
+        session.startPipeline();
       }
+      boolean isComplete = tryBody(session, sinks, body);
       hasEnded = true;
-
+      return isComplete;
     } catch (SQLException e) {
       throw PostgresDatabase.translateFailure(
           "write "
@@ -367,6 +405,28 @@ public final class PostgresCommitter implements SinkCommitter {
     }
   }
 
+  private boolean tryBody(
+      SqlSession session, List<PostgresSinkDefinition> sinks, TransactionBody body)
+      throws SQLException {
+    try {
+      configureTransaction(session);
+      if (body.execute(session, resolveTargets(session, sinks))) {
+        session.commitTransaction();
+      } else {
+        session.connection().rollback();
+      }
+      return true;
+    } catch (RuntimeException e) {
+      if (!(e instanceof PipelineAbortedException) && !session.hasUnverifiedResults()) {
+        throw e;
+      }
+      LOGGER.debug(
+          "Repeating a commit to {} without a pipeline: {}", sink.getTableIdentity(), e.toString());
+      session.connection().rollback();
+      return false;
+    }
+  }
+
   /** Also creates the tables of their markers, in transactions of their own. */
   private List<TargetTable> resolveTargets(SqlSession session, List<PostgresSinkDefinition> sinks)
       throws SQLException {
@@ -375,7 +435,7 @@ public final class PostgresCommitter implements SinkCommitter {
       TargetTable target =
           new TargetTable(session, TableName.resolveName(session, member.tableName()));
       if (new CommitTable(target).createIfAbsent()) {
-        session.connection().commit();
+        session.commitTransaction();
         configureTransaction(session);
       }
       targets.add(target);
@@ -383,29 +443,13 @@ public final class PostgresCommitter implements SinkCommitter {
     return targets;
   }
 
-  /**
-   * PostgreSQL reports a cancelled wait for the synchronous standby as a success with a warning.
-   */
-  private static void commitTransaction(Connection connection) throws SQLException {
-    connection.clearWarnings();
-    connection.commit();
-    for (SQLWarning warning = connection.getWarnings();
-        warning != null;
-        warning = warning.getNextWarning()) {
-      if (warning instanceof PSQLWarning serverWarning
-          && "SyncRepWaitForLSN".equals(serverWarning.getServerErrorMessage().getRoutine())) {
-        throw warning;
-      }
-    }
-  }
-
   private void configureTransaction(SqlSession session) throws SQLException {
     // Each statement must see what the previous holder of the lock has committed.
     session.beginTransaction("ISOLATION LEVEL READ COMMITTED");
     // After a change of a column's type, the cached plans of PL/pgSQL triggers fail.
-    session.execute("DISCARD PLANS");
+    session.submit("DISCARD PLANS");
     // A decided commit that exceeds a time limit of the role would be retried forever.
-    session.execute(
+    session.submit(
         """
         SELECT set_config('application_name', ?, true), set_config('statement_timeout', '0', true),
           CASE WHEN current_setting('transaction_timeout', true) <> '0' THEN set_config('transaction_timeout', '0', true) END,

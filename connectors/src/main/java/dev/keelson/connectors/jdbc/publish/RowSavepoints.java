@@ -1,5 +1,6 @@
 package dev.keelson.connectors.jdbc.publish;
 
+import dev.keelson.connectors.jdbc.metadata.SqlAction;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.jdbc.checksum.RowChecksum;
@@ -13,11 +14,6 @@ import java.util.stream.Collectors;
 
 /** Savepoints that also cover what {@code tables} have recorded about their applied rows. */
 record RowSavepoints(SqlSession session, List<CommitRows> tables) {
-  @FunctionalInterface
-  interface SqlAction {
-    void execute() throws SQLException;
-  }
-
   /** Runs {@code action}. If a table rejects a row, rolls it back and returns the error. */
   Optional<KeelsonException> tryAction(SqlAction action) throws SQLException {
     return runAction(action, false);
@@ -31,7 +27,7 @@ record RowSavepoints(SqlSession session, List<CommitRows> tables) {
   private Optional<KeelsonException> runAction(SqlAction action, boolean isProbe)
       throws SQLException {
     List<RowChecksum> changes = tables.stream().map(CommitRows::getChange).toList();
-    Savepoint savepoint = session.connection().setSavepoint();
+    String savepoint = session.setSavepoint();
     Optional<KeelsonException> error = Optional.empty();
     try {
       action.execute();
@@ -42,23 +38,28 @@ record RowSavepoints(SqlSession session, List<CommitRows> tables) {
       error = Optional.of(e);
     }
     if (isProbe || error.isPresent()) {
-      session.connection().rollback(savepoint);
+      session.rollBackToSavepoint(savepoint);
       for (int index = 0; index < tables.size(); index++) {
         tables.get(index).resetChange(changes.get(index));
       }
     }
-    session.connection().releaseSavepoint(savepoint);
+    session.releaseSavepoint(savepoint);
     return error;
   }
 
   void deferConstraints() throws SQLException {
-    session.execute("SET CONSTRAINTS ALL DEFERRED");
+    session.submit("SET CONSTRAINTS ALL DEFERRED");
   }
 
   /** Checks deferred constraints now and after each later statement, instead of at COMMIT. */
   void checkDeferredConstraints() throws SQLException {
+    String sql = "SET CONSTRAINTS ALL IMMEDIATE";
     try {
-      session.executeUnbounded("SET CONSTRAINTS ALL IMMEDIATE");
+      if (tables.stream().anyMatch(CommitRows::isLarge)) {
+        session.executeUnbounded(sql);
+      } else {
+        session.executePipelinedOrUnbounded(sql);
+      }
     } catch (SQLException e) {
       if (PostgresDatabase.isRowError(e)) {
         throw RowStatements.createRejection(describeTables(), e);

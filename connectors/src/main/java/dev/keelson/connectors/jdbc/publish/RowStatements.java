@@ -1,5 +1,9 @@
 package dev.keelson.connectors.jdbc.publish;
 
+import dev.keelson.connectors.jdbc.metadata.SqlStatement;
+import java.util.function.BinaryOperator;
+import java.util.LongSummaryStatistics;
+import org.jspecify.annotations.Nullable;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import dev.keelson.columnar.BytesColumn;
@@ -50,6 +54,14 @@ final class RowStatements {
   /** The SQLSTATEs of a view's rule without RETURNING, and of a row that a policy hides. */
   private static final Set<String> UNRETURNABLE_STATES = Set.of("0A000", "42501");
 
+  /** A trigger may store another row than it got, and COPY and WITH do not support rules. */
+  private static final String IS_PLAIN_TABLE =
+      """
+      SELECT bool_and(relkind IN ('r', 'p') AND NOT relhasrules AND NOT row_security_active(oid)
+          AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = pg_class.oid AND NOT tgisinternal))
+      FROM pg_class WHERE oid IN (SELECT CAST(? AS regclass) UNION SELECT relid FROM pg_partition_tree(CAST(? AS regclass)))
+      """;
+
   private final SqlSession session;
   private final PostgresSinkDefinition sink;
   private final String qualifiedName;
@@ -58,6 +70,8 @@ final class RowStatements {
   private final List<TargetColumn> keys;
   private final List<TargetColumn> updatedColumns;
   private final boolean isUpsert;
+  private @Nullable Boolean isPlainTable;
+  private RowChecksum change = RowChecksum.ZERO;
 
   RowStatements(SqlSession session, PostgresSinkDefinition sink, String qualifiedName)
       throws SQLException {
@@ -127,31 +141,54 @@ final class RowStatements {
     }
   }
 
+  /** Returns whether the table stores exactly the rows that it gets. Follows {@link #checkTable}. */
+  boolean isPlainTable() throws SQLException {
+    if (isPlainTable == null) {
+      isPlainTable = session.queryBoolean(IS_PLAIN_TABLE, qualifiedName, qualifiedName);
+    }
+    return isPlainTable;
+  }
+
   /**
-   * Applies staged rows. After {@code ROW_REJECTED}, the caller must roll the batch back.
+   * Returns the rows that have been written, minus those that have been replaced or deleted, by the
+   * statements whose results have arrived.
+   */
+  RowChecksum getChange() {
+    return change;
+  }
+
+  void setChange(RowChecksum change) {
+    this.change = change;
+  }
+
+  /**
+   * Applies staged rows, and with {@code rowHash} adds their effect to {@link #getChange}. After
+   * {@code ROW_REJECTED}, the caller must roll back the batch and the change.
    *
    * @param localHasher returns the checksum that rows have once they are stored, if it can
-   * @return the change of the table's checksum; zero without {@code rowHash}
    */
-  RowChecksum applyBatch(
+  void applyBatch(
       RowBatch batch,
       Optional<RowHash> rowHash,
       Function<RowBatch, Optional<RowChecksum>> localHasher)
       throws SQLException {
     try {
+      if (session.isPipelined() && !isPlainTable()) {
+        session.expectLongResponses();
+      }
       RowBatch insertedRows = isUpsert ? RowChanges.selectRows(batch, false) : batch;
       RowBatch deletedRows = isUpsert ? RowChanges.selectRows(batch, true) : batch.slice(0, 0);
       checkValues(insertedRows);
       if (rowHash.isPresent()) {
-        return applyHashedRows(
+        applyHashedRows(
             insertedRows,
             deletedRows,
             rowHash.get(),
             storesEveryValue() ? localHasher.apply(insertedRows) : Optional.empty());
+      } else {
+        deleteRows(deletedRows);
+        insertRows(insertedRows);
       }
-      deleteRows(deletedRows);
-      insertRows(insertedRows);
-      return RowChecksum.ZERO;
     } catch (SQLException e) {
       throwIfRowError(e);
       throw e;
@@ -167,76 +204,69 @@ final class RowStatements {
             && keys.stream().noneMatch(key -> key.field().type().isFloatingPoint()));
   }
 
-  private RowChecksum applyHashedRows(
+  private void applyHashedRows(
       RowBatch insertedRows,
       RowBatch deletedRows,
       RowHash rowHash,
       Optional<RowChecksum> insertedChecksum)
       throws SQLException {
-    RowChecksum oldRows = hashStoredRows(deletedRows, rowHash);
+    hashStoredRows(deletedRows, rowHash, RowChecksum::subtractRows);
     deleteRows(deletedRows);
-    RowChecksum change;
     if (rowHash.isReturnable()
         && !(isUpsert && keys.stream().anyMatch(key -> hasNull(insertedRows, key)))) {
-      change = insertReturningChange(insertedRows, rowHash, insertedChecksum);
+      insertReturningChange(insertedRows, rowHash, insertedChecksum);
     } else if (isUpsert) {
-      oldRows = oldRows.addRows(hashStoredRows(insertedRows, rowHash));
+      hashStoredRows(insertedRows, rowHash, RowChecksum::subtractRows);
       insertRows(insertedRows);
-      change = hashStoredRows(insertedRows, rowHash);
+      hashStoredRows(insertedRows, rowHash, RowChecksum::addRows);
     } else {
-      change = appendIndirectRows(insertedRows, rowHash);
+      appendIndirectRows(insertedRows, rowHash);
     }
-    return change.subtractRows(oldRows);
   }
 
   /**
    * Appends to a view or a table with row security. Only RETURNING shows the values that a trigger
    * stores. Where it fails, the staged values count.
    */
-  private RowChecksum appendIndirectRows(RowBatch rows, RowHash rowHash) throws SQLException {
-    Savepoint savepoint = session.connection().setSavepoint();
-    RowChecksum change;
+  private void appendIndirectRows(RowBatch rows, RowHash rowHash) throws SQLException {
+    String savepoint = session.setSavepoint();
     try {
-      change = insertReturningChange(rows, rowHash, Optional.empty());
+      insertReturningChange(rows, rowHash, Optional.empty());
     } catch (SQLException e) {
       if (!UNRETURNABLE_STATES.contains(String.valueOf(e.getSQLState()))) {
         throw e;
       }
-      session.connection().rollback(savepoint);
+      session.rollBackToSavepoint(savepoint);
       insertRows(rows);
-      change = hashStagedRows(rows, rowHash);
+      change = change.addRows(hashStagedRows(rows, rowHash));
     }
-    session.connection().releaseSavepoint(savepoint);
-    return change;
+    session.releaseSavepoint(savepoint);
   }
 
   /** Returns the checksum that {@code rows} have if the table stores them unchanged. */
   RowChecksum hashStagedRows(RowBatch rows, RowHash rowHash) throws SQLException {
-    return hashRows(
-        rowHash, "(%s) staged".formatted(createSelect(columns)), createArrays(columns, rows));
+    return parseChecksum(
+        session.executeNow(
+            "SELECT %s FROM (%s) staged"
+                .formatted(rowHash.createAggregates(), createSelect(columns)),
+            createArrays(columns, rows)));
   }
 
-  /** Returns the checksum of the table's rows that have a key of {@code batch}. */
-  private RowChecksum hashStoredRows(RowBatch batch, RowHash rowHash) throws SQLException {
-    RowChecksum checksum = RowChecksum.ZERO;
-    for (KeyFilter filter : createKeyFilters(batch)) {
-      checksum =
-          checksum.addRows(
-              hashRows(
-                  rowHash,
-                  qualifiedName + " WHERE " + filter.condition,
-                  filter.parameters.toArray()));
-    }
-    return checksum;
-  }
-
-  private RowChecksum hashRows(RowHash rowHash, String fromClause, Object[] parameters)
+  /** Combines the change with the checksum of the table's rows that have a key of {@code batch}. */
+  private void hashStoredRows(RowBatch batch, RowHash rowHash, BinaryOperator<RowChecksum> operator)
       throws SQLException {
-    return RowChecksum.parseAggregates(
-        session
-            .execute(
-                "SELECT %s FROM %s".formatted(rowHash.createAggregates(), fromClause), parameters)
-            .getFirst());
+    for (KeyFilter filter : createKeyFilters(batch)) {
+      SqlStatement query =
+          session.submit(
+              "SELECT %s FROM %s WHERE %s"
+                  .formatted(rowHash.createAggregates(), qualifiedName, filter.condition),
+              filter.parameters.toArray());
+      session.runAfterResults(() -> change = operator.apply(change, parseChecksum(query)));
+    }
+  }
+
+  private static RowChecksum parseChecksum(SqlStatement query) {
+    return RowChecksum.parseAggregates(query.getRows().getFirst());
   }
 
   /**
@@ -271,43 +301,53 @@ final class RowStatements {
   }
 
   private void insertRows(RowBatch rows) throws SQLException {
-    checkInsertedCount(rows, session.executeUpdate(createInsert(), createArrays(columns, rows)));
+    SqlStatement insertion = session.submit(createInsert(), createArrays(columns, rows));
+    session.runAfterResults(() -> checkInsertedCount(rows, insertion.getUpdateCount()));
   }
 
-  private RowChecksum insertReturningChange(
+  private void insertReturningChange(
       RowBatch rows, RowHash rowHash, Optional<RowChecksum> knownChecksum) throws SQLException {
     // The subquery has the statement's snapshot, so it sees the row that the upsert replaces.
-    String oldHash =
+    String oldRow =
         isUpsert
-            ? "concat((SELECT %s FROM %s stored WHERE %s))"
+            ? "(SELECT %s FROM %s stored WHERE %s)"
                 .formatted(
                     rowHash.expression(),
                     qualifiedName,
                     keys.stream()
                         .map(key -> "stored.%1$s = written.%1$s".formatted(key.name()))
                         .collect(Collectors.joining(" AND ")))
-            : "''";
-    // The server cannot add the hashes, because WITH refuses an INSERT into a table with rules.
-    List<List<String>> hashes =
-        session.execute(
-            "%s RETURNING %s, %s"
-                .formatted(
-                    createInsert(),
-                    knownChecksum.isPresent() ? "0" : rowHash.expression(),
-                    oldHash),
+            : "CAST(NULL AS bigint)";
+    String newRow = knownChecksum.isPresent() ? "0" : rowHash.expression();
+    boolean isAggregated = isPlainTable();
+    SqlStatement insertion =
+        session.submit(
+            (isAggregated
+                    ? "WITH hashes (new_row, old_row) AS (%s RETURNING %s, %s) SELECT count(*), coalesce(sum(new_row), 0), count(old_row), coalesce(sum(old_row), 0) FROM hashes"
+                    : "%s RETURNING %s, concat(%s)")
+                .formatted(createInsert(), newRow, oldRow),
             createArrays(columns, rows));
-    checkInsertedCount(rows, hashes.size());
-    long addedRowCount = 0;
-    long hashSum = knownChecksum.map(RowChecksum::hashSum).orElse(0L);
-    for (List<String> row : hashes) {
-      hashSum += Long.parseLong(row.getFirst());
-      if (row.getLast().isEmpty()) {
-        addedRowCount++;
-      } else {
-        hashSum -= Long.parseLong(row.getLast());
-      }
-    }
-    return new RowChecksum(addedRowCount, hashSum);
+    session.runAfterResults(
+        () -> {
+          RowChecksum newRows = isAggregated ? parseChecksum(insertion) : sumHashes(insertion, 0);
+          RowChecksum oldRows =
+              isAggregated
+                  ? RowChecksum.parseAggregates(insertion.getRows().getFirst().subList(2, 4))
+                  : sumHashes(insertion, 1);
+          checkInsertedCount(rows, newRows.rowCount());
+          change = change.addRows(knownChecksum.orElse(newRows)).subtractRows(oldRows);
+        });
+  }
+
+  /** Returns the checksum of the result's rows that have a hash in {@code columnIndex}. */
+  private static RowChecksum sumHashes(SqlStatement statement, int columnIndex) {
+    LongSummaryStatistics hashes =
+        statement.getRows().stream()
+            .map(row -> row.get(columnIndex))
+            .filter(hash -> !hash.isEmpty())
+            .mapToLong(Long::parseLong)
+            .summaryStatistics();
+    return new RowChecksum(hashes.getCount(), hashes.getSum());
   }
 
   private String createInsert() {
@@ -335,12 +375,14 @@ final class RowStatements {
             "the key column %s is NULL; replace the table's key with UNIQUE NULLS NOT DISTINCT (%s) on nullable columns, or use COALESCE in the query"
                 .formatted(column.name(), joinNames(keys)));
       }
-      Optional<String> changedValue = column.findChangedValue(session, rows);
-      if (changedValue.isPresent()) {
-        throw createRejection(
-            "column %s has type %s, which cannot store '%s' unchanged"
-                .formatted(column.name(), column.storedType(), changedValue.get()));
-      }
+      column.checkValues(
+          session,
+          rows,
+          changedValue -> {
+            throw createRejection(
+                "column %s has type %s, which cannot store '%s' unchanged"
+                    .formatted(column.name(), column.storedType(), changedValue));
+          });
     }
   }
 
@@ -405,30 +447,38 @@ final class RowStatements {
     }
     for (TargetColumn key : keys) {
       // A key that was rejected must not delete the row of the key that it would be converted to.
-      if (key.findChangedValue(session, rows).isPresent()) {
-        throw createRejection("column %s cannot store the deleted key".formatted(key.name()));
-      }
+      key.checkValues(
+          session,
+          rows,
+          _ -> {
+            throw createRejection("column %s cannot store the deleted key".formatted(key.name()));
+          });
     }
-    long rowCount = 0;
+    List<SqlStatement> deletions = new ArrayList<>();
     for (KeyFilter filter : createKeyFilters(rows)) {
-      rowCount +=
-          session.executeUpdate(
+      deletions.add(
+          session.submit(
               "DELETE FROM %s WHERE %s".formatted(qualifiedName, filter.condition),
-              filter.parameters.toArray());
+              filter.parameters.toArray()));
     }
-    if (rowCount < rows.getRowCount() && countStoredKeys(rows) > 0) {
-      throw createRejection("a trigger, rule or row security policy prevents its deletion");
-    }
+    session.runAfterResults(
+        () -> {
+          if (deletions.stream().mapToLong(SqlStatement::getUpdateCount).sum() < rows.getRowCount()
+              && countStoredKeys(rows) > 0) {
+            throw createRejection("a trigger, rule or row security policy prevents its deletion");
+          }
+        });
   }
 
   private long countStoredKeys(RowBatch rows) throws SQLException {
     long rowCount = 0;
     for (KeyFilter filter : createKeyFilters(rows)) {
       rowCount +=
-          Long.parseLong(
-              session.queryText(
+          session
+              .executeNow(
                   "SELECT count(*) FROM %s WHERE %s".formatted(qualifiedName, filter.condition),
-                  filter.parameters.toArray()));
+                  filter.parameters.toArray())
+              .getLong();
     }
     return rowCount;
   }

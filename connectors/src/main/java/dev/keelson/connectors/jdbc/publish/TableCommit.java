@@ -168,7 +168,7 @@ final class TableCommit {
 
   void writeMarker() throws SQLException {
     // The subtransaction gives the marker a later transaction id than any of the commit's rows.
-    session.connection().setSavepoint();
+    session.setSavepoint();
     if (commit.isStream()) {
       new StreamMarker(target).writeMarker(commit);
     } else {
@@ -200,7 +200,6 @@ final class TableCommit {
   }
 
   private void writeState(Kind markerKind) throws SQLException {
-    integrity.writeState(
-        rows.getChange(), commits.findEntry(markerKind, commit.ownerId()).orElseThrow());
+    integrity.writeState(rows::getChange, markerKind, commit.ownerId());
   }
 }

@@ -1,5 +1,7 @@
 package dev.keelson.connectors.jdbc.publish;
 
+import dev.keelson.connectors.jdbc.metadata.SqlStatement;
+import java.util.function.Supplier;
 import dev.keelson.connectors.jdbc.checksum.RowChecksum;
 import dev.keelson.connectors.jdbc.checksum.TableState;
 import dev.keelson.connectors.jdbc.checksum.TableStorage;
@@ -45,7 +47,13 @@ final class TableIntegrity {
 
   /** Makes the next stream commit compute the checksum from the rows that it finds. */
   static void acceptRows(CommitTable commits) throws SQLException {
-    commits.replaceEntry(Kind.CHECKSUM, ACCEPTED, 0, 0, false);
+    if (commits.findEntry(Kind.CHECKSUM, "").filter(TableIntegrity::isAccepted).isEmpty()) {
+      commits.replaceEntry(Kind.CHECKSUM, ACCEPTED, 0, 0, false);
+    }
+  }
+
+  private static boolean isAccepted(Entry entry) {
+    return entry.ownerId().equals(ACCEPTED);
   }
 
   static Optional<TableState> findState(CommitTable commits) throws SQLException {
@@ -53,7 +61,7 @@ final class TableIntegrity {
   }
 
   private static Optional<TableState> parseEntry(Entry entry) {
-    return entry.ownerId().equals(ACCEPTED)
+    return isAccepted(entry)
         ? Optional.empty()
         : Optional.of(
             TableState.parseState(
@@ -137,7 +145,7 @@ final class TableIntegrity {
   private boolean hasOnlyAddedRows(TableState state) throws SQLException {
     return !target
             .session()
-            .hasRows("%s OFFSET %d".formatted(target.getQualifiedName(), state.addedRowCount()))
+            .hasRows(target.getQualifiedName() + " OFFSET ?", state.addedRowCount())
         && !storage.hasRowUpTo(state.precedingId());
   }
 
@@ -169,35 +177,54 @@ final class TableIntegrity {
   }
 
   /**
-   * Records the table's state after all rows of a commit, and after its {@code marker}.
+   * Records the table's state after all rows of a commit, and after the marker of {@code ownerId}.
    *
-   * @param change the rows that the commit has written, minus those that it has replaced or deleted
+   * @param change supplies the rows that the commit has written, minus those that it has replaced
+   *     or deleted, once the session has their results
    */
-  void writeState(RowChecksum change, Entry marker) throws SQLException {
+  void writeState(Supplier<RowChecksum> change, Kind markerKind, String ownerId)
+      throws SQLException {
+    SqlSession session = target.session();
     Optional<TableState> previous = findState(commits);
-    RowChecksum checksum = RowChecksum.ZERO;
-    if (previous.isPresent() && isComparable(previous.get())) {
-      checksum = previous.get().checksum().addRows(change);
-    } else if (rowHash.isPresent()) {
-      checksum = scanTable(rowHash.orElseThrow());
-    }
+    Optional<RowChecksum> previousChecksum =
+        previous.filter(this::isComparable).map(TableState::checksum);
+    RowChecksum scannedChecksum =
+        previousChecksum.isEmpty() && rowHash.isPresent()
+            ? scanTable(rowHash.get())
+            : RowChecksum.ZERO;
     boolean hadRows = previous.isPresent() && previous.get().hasRows();
-    TableState state =
-        new TableState(
-            checksum,
-            target.hasRows(),
-            rowHash.map(RowHash::columnDigest).orElse(0L),
-            commits.readOrigin(),
-            storage.readFiles(),
-            storage.readPrecedingTransactionId(),
-            // A restore that is running now gives its rows an earlier id than the marker's.
-            hadRows
-                ? storage.readWriterHorizon(previous.get().horizonId(), marker.transactionId())
-                : marker.transactionId(),
-            hadRows ? change.rowCount() : 0,
-            rowHash.stream().mapToLong(RowHash::getTypeBits).findFirst(),
-            rowHash.isPresent() ? rowHash.get().readColumnNumbers(target) : List.of());
-    storeState(state, checksum);
+    boolean hasRows = target.hasRows();
+    long origin = commits.readOrigin();
+    TableStorage.Files files = storage.readFiles();
+    List<Long> columnNumbers =
+        rowHash.isPresent() ? rowHash.get().readColumnNumbers(target) : List.of();
+    SqlStatement precedingId = storage.selectPrecedingTransactionId();
+    Object[] markerKey = {commits.formatKind(markerKind), ownerId};
+    // A restore that is running now gives its rows an earlier id than the marker's.
+    SqlStatement horizonId =
+        hadRows
+            ? storage.selectWriterHorizon(
+                previous.get().horizonId(), commits.createEntryQuery(), markerKey)
+            : session.submit(
+                "SELECT xmin FROM (%s) marker".formatted(commits.createEntryQuery()), markerKey);
+    session.runAfterResults(
+        () -> {
+          RowChecksum checksum =
+              previousChecksum.map(rows -> rows.addRows(change.get())).orElse(scannedChecksum);
+          storeState(
+              new TableState(
+                  checksum,
+                  hasRows,
+                  rowHash.map(RowHash::columnDigest).orElse(0L),
+                  origin,
+                  files,
+                  precedingId.getLong(),
+                  horizonId.getLong(),
+                  hadRows ? change.get().rowCount() : 0,
+                  rowHash.stream().mapToLong(RowHash::getTypeBits).findFirst(),
+                  columnNumbers),
+              checksum);
+        });
   }
 
   /** Adds the {@code change} of a batch job, and keeps the evidence of any earlier rewrite. */

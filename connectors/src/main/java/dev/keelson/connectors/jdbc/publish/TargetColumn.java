@@ -1,5 +1,7 @@
 package dev.keelson.connectors.jdbc.publish;
 
+import dev.keelson.connectors.jdbc.metadata.SqlStatement;
+import java.util.function.Consumer;
 import com.google.common.collect.Lists;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
@@ -196,19 +198,20 @@ record TargetColumn(
     return PostgresTypes.formatValues(field.type(), rows.getColumn(index));
   }
 
-  /** Returns a value in {@code rows} that differs after a round trip through {@code storedType}. */
-  Optional<String> findChangedValue(SqlSession session, RowBatch rows) throws SQLException {
+  /**
+   * Passes {@code action} a value in {@code rows} that differs after a round trip through {@code
+   * storedType}, if there is one.
+   */
+  void checkValues(SqlSession session, RowBatch rows, Consumer<String> action) throws SQLException {
     if (!needsValueCheck) {
-      return Optional.empty();
+      return;
     }
-    return session
-        .execute(
+    SqlStatement query =
+        session.submit(
             "SELECT left(value, 100) FROM unnest(CAST(? AS text[])) value WHERE %s LIMIT 1"
                 .formatted(createChangeCondition()),
-            (Object) formatValues(rows))
-        .stream()
-        .map(List::getFirst)
-        .findFirst();
+            (Object) formatValues(rows));
+    session.runAfterResults(() -> query.getRows().forEach(row -> action.accept(row.getFirst())));
   }
 
   private String createChangeCondition() {

@@ -65,6 +65,10 @@ final class TransactionRows {
         search.applyValidRows();
       }
     }
+    savepoints.session().runAfterResults(this::recordRejectedRows);
+  }
+
+  private void recordRejectedRows() {
     for (CommitRows table : tables) {
       table
           .findRejectedRowHandler()

@@ -51,7 +51,7 @@ record UniqueViolation(
    */
   boolean isPermanent(LongPredicate isUnapplied) throws SQLException {
     SqlSession session = savepoints.session();
-    Savepoint savepoint = session.connection().setSavepoint();
+    String savepoint = session.setSavepoint();
     boolean isPermanent = false;
     try {
       if (!mayReleaseValueIndirectly()) {
@@ -66,9 +66,9 @@ record UniqueViolation(
           && !String.valueOf(e.getSQLState()).startsWith(ACCESS_ERROR_CLASS)) {
         throw e;
       }
-      session.connection().rollback(savepoint);
+      session.rollBackToSavepoint(savepoint);
     }
-    session.connection().releaseSavepoint(savepoint);
+    session.releaseSavepoint(savepoint);
     return isPermanent;
   }
 

@@ -1,6 +1,6 @@
 package dev.keelson.connectors.jdbc.publish.copy;
 
-import dev.keelson.columnar.BackgroundThreads;
+import dev.keelson.connectors.jdbc.metadata.WriteTimeout;
 import dev.keelson.columnar.ByteWriter;
 import dev.keelson.columnar.RowBatch;
 import java.sql.Connection;
@@ -72,31 +72,12 @@ public final class CopyStatement {
     }
   }
 
-  /** The socket timeout covers only reads, and a write blocks while the server reads nothing. */
   private void sendBuffer(CopyIn copy) throws SQLException {
-    CompletableFuture<Boolean> isSent = new CompletableFuture<>();
-    if (connection.getNetworkTimeout() > 0) {
-      var _ =
-          isSent
-              .completeOnTimeout(false, connection.getNetworkTimeout(), TimeUnit.MILLISECONDS)
-              .thenAccept(this::abortUnlessSent);
-    }
-    try {
+    try (WriteTimeout _ = new WriteTimeout(connection)) {
       copy.writeToCopy(buffer.getArray(), 0, buffer.getSize());
       copy.flushCopy();
     } finally {
-      isSent.complete(true);
       buffer.clearAndShrink();
-    }
-  }
-
-  private void abortUnlessSent(boolean isSent) {
-    try {
-      if (!isSent) {
-        connection.abort(task -> BackgroundThreads.startDetachedTask("postgres-abort", task));
-      }
-    } catch (SQLException e) {
-      throw new IllegalStateException("The driver refused to abort a connection", e);
     }
   }
 }
