@@ -57,16 +57,6 @@ final class PublicationState {
 
   void recordOutcomes(Map<Integer, WriteOutcome> outcomesBySinkIndex) {
     outcomesBySinkIndex.forEach(this::recordOutcome);
-    if (submission.getIsStream()
-        && !skipsFailedSinks
-        && publishedIndexes.isEmpty()
-        && outcomesBySinkIndex.containsValue(WriteOutcome.WRITE_ABSENT)) {
-      // The first table lacks the commit, so no attempt has reached the others, unless that table
-      // was
-      // replaced since. A batch job must not fail with output, so its publisher probes them
-      // instead.
-      inDoubtIndexes.clear();
-    }
     skipsFailedSinks |= !publishedIndexes.isEmpty();
     if (outcomesBySinkIndex.containsValue(WriteOutcome.WRITE_ABSENT)
         || outcomesBySinkIndex.containsValue(WriteOutcome.WRITE_REFUSED)) {

@@ -1,5 +1,7 @@
 package dev.keelson.worker.publish;
 
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import dev.keelson.protocol.control.PublishRequest;
 import dev.keelson.spi.ConnectorRegistry;
 import dev.keelson.spi.publish.FencingToken;
@@ -10,21 +12,21 @@ import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The committers of one job's sinks, created on first use. One thread uses an instance. */
+/** The committers of one job's sinks, created on first use. Threads may use different sinks. */
 final class JobCommitters implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(JobCommitters.class);
 
   private final ConnectorRegistry connectors;
   private final FencingToken token;
   private final Map<Integer, SinkCommitter> committers = new HashMap<>();
-  private final BitSet fencedSinks = new BitSet();
+  private final Set<Integer> fencedSinkIndexes = ConcurrentHashMap.newKeySet();
 
   JobCommitters(ConnectorRegistry connectors, FencingToken token) {
     this.connectors = connectors;
     this.token = token;
   }
 
-  SinkCommitter getCommitter(PublishRequest request, int sinkIndex) {
+  synchronized SinkCommitter getCommitter(PublishRequest request, int sinkIndex) {
     return committers.computeIfAbsent(
         sinkIndex, _ -> connectors.createSink(request.getSinks(sinkIndex)).createCommitter(token));
   }
@@ -32,15 +34,15 @@ final class JobCommitters implements AutoCloseable {
   /** Returns the committer once its table rejects the writes of earlier publishers. */
   SinkCommitter getFencedCommitter(PublishRequest request, int sinkIndex) {
     SinkCommitter committer = getCommitter(request, sinkIndex);
-    if (!fencedSinks.get(sinkIndex)) {
+    if (!fencedSinkIndexes.contains(sinkIndex)) {
       committer.fenceTable();
-      fencedSinks.set(sinkIndex);
+      fencedSinkIndexes.add(sinkIndex);
     }
     return committer;
   }
 
   @Override
-  public void close() {
+  public synchronized void close() {
     for (SinkCommitter committer : committers.values()) {
 
       try {

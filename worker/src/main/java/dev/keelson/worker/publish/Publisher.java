@@ -87,12 +87,16 @@ final class Publisher implements AutoCloseable {
       step.run();
       return true;
     } catch (RuntimeException | Error e) {
-      if (!(e instanceof KeelsonException)) {
-        logger.error(
-            "Operation {} of job {} failed", request.getOperation(), request.getJobId(), e);
-      }
+      logUnexpectedFailure(request, e);
       progress.recordFailure(e);
       return false;
+    }
+  }
+
+  private static void logUnexpectedFailure(PublishRequest request, Throwable failure) {
+    if (!(failure instanceof KeelsonException)) {
+      logger.error(
+          "Operation {} of job {} failed", request.getOperation(), request.getJobId(), failure);
     }
   }
 
@@ -234,20 +238,9 @@ final class Publisher implements AutoCloseable {
                 request.getWritesList().stream()
                     .noneMatch(writes -> writes.getHasCommit() && writes.getSinkIndex() == index))
         .forEach(index -> progress.setOutcome(index, WriteOutcome.WRITE_UNNECESSARY));
-    boolean skipsFailedSinks = request.getSkipsFailedSinks();
-    boolean isComplete = true;
-    for (List<SinkWrites> group : listGroups(request, listUnpublishedSinks(request))) {
-      if (tryStep(request, progress, () -> publishGroup(request, group, progress))) {
-        skipsFailedSinks = true;
-      } else if (skipsFailedSinks) {
-        isComplete = false;
-      } else {
-        createProbe(request, progress)
-            .probeRemainingSinks(step -> tryStep(request, progress, step));
-        return;
-      }
-    }
-    if (isComplete) {
+    if (!ParallelRequests.mapInParallel(
+            listSequences(request), groups -> tryPublishSequence(request, groups, progress))
+        .contains(false)) {
       publishRejectedRows(request, progress);
       deleteExpiredFiles(request, progress);
       for (SinkWrites writes : idleSinks) {
@@ -262,6 +255,59 @@ final class Publisher implements AutoCloseable {
               committers.getCommitter(request, writes.getSinkIndex()).pollWarnings());
         }
       }
+    }
+  }
+
+  /**
+   * Divides the unpublished groups into sequences that are published concurrently. A batch commit
+   * is one sequence, because it must change no table if the first refuses it. So are the
+   * transactions of a stream, because a row of one may reference a row of an earlier one.
+   */
+  private static List<List<List<SinkWrites>>> listSequences(PublishRequest request) {
+    Map<Integer, List<List<SinkWrites>>> sequences = new LinkedHashMap<>();
+    for (List<SinkWrites> group : listGroups(request, listUnpublishedSinks(request))) {
+      boolean isIndependent =
+          request.getIsStream() && findGroupName(request, group.getFirst()).isEmpty();
+      sequences
+          .computeIfAbsent(
+              isIndependent ? group.getFirst().getSinkIndex() : -1, _ -> new ArrayList<>())
+          .add(group);
+    }
+    return List.copyOf(sequences.values());
+  }
+
+  /** Returns whether all {@code groups} hold the commit. A failure of the first ends the sequence. */
+  private boolean tryPublishSequence(
+      PublishRequest request, List<List<SinkWrites>> groups, RequestProgress progress) {
+    boolean skipsFailedSinks = request.getSkipsFailedSinks();
+    boolean isComplete = true;
+    for (List<SinkWrites> group : groups) {
+      if (tryPublishGroup(request, group, progress)) {
+        skipsFailedSinks = true;
+      } else if (skipsFailedSinks) {
+        isComplete = false;
+      } else {
+        createProbe(request, progress)
+            .probeRemainingSinks(step -> tryStep(request, progress, step));
+        return false;
+      }
+    }
+    return isComplete;
+  }
+
+  private boolean tryPublishGroup(
+      PublishRequest request, List<SinkWrites> group, RequestProgress progress) {
+    int sinkIndex = group.getFirst().getSinkIndex();
+    try {
+      progress.beginSinkStep(sinkIndex);
+      publishGroup(request, group, progress);
+      return true;
+    } catch (RuntimeException | Error e) {
+      logUnexpectedFailure(request, e);
+      progress.recordFailure(sinkIndex, e);
+      return false;
+    } finally {
+      progress.endSinkStep(sinkIndex);
     }
   }
 
@@ -301,7 +347,7 @@ final class Publisher implements AutoCloseable {
             });
     List<GroupMember> members = new ArrayList<>();
     for (SinkWrites writes : group) {
-      progress.setCurrentSink(writes.getSinkIndex());
+      progress.checkCancellation();
       members.add(
           new GroupMember(
               committers.getFencedCommitter(request, writes.getSinkIndex()),

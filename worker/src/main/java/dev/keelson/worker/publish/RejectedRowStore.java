@@ -1,5 +1,6 @@
 package dev.keelson.worker.publish;
 
+import java.util.concurrent.ConcurrentHashMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.keelson.api.client.ApiJson;
@@ -41,8 +42,8 @@ final class RejectedRowStore {
   private final ObjectStore store;
   private final String listName;
   // The sinks to which this publisher has published. No other has tried their following commits.
-  private final BitSet publishedSinks = new BitSet();
-  private final Map<Integer, String> lastDirectoriesBySinkIndex = new HashMap<>();
+  private final Set<Integer> publishedSinkIndexes = ConcurrentHashMap.newKeySet();
+  private final Map<Integer, String> lastDirectoriesBySinkIndex = new ConcurrentHashMap<>();
 
   RejectedRowStore(ConnectorContext context, FencingToken token) {
     this.context = context;
@@ -57,8 +58,7 @@ final class RejectedRowStore {
     Optional.ofNullable(lastDirectoriesBySinkIndex.remove(sinkIndex))
         .ifPresent(uri -> store.deleteDirectory(uri, Set.of()));
     String directoryUri = getDirectoryUri(request, sinkIndex);
-    if (!publishedSinks.get(sinkIndex)) {
-      publishedSinks.set(sinkIndex);
+    if (publishedSinkIndexes.add(sinkIndex)) {
       lastDirectoriesBySinkIndex.put(sinkIndex, directoryUri);
     }
     return rows -> {

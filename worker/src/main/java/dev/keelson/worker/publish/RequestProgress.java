@@ -1,5 +1,7 @@
 package dev.keelson.worker.publish;
 
+import java.util.SortedSet;
+import java.util.TreeSet;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.protocol.FailureCodec;
@@ -11,12 +13,23 @@ import java.util.List;
 /** The response to one request as far as it is known, and the gate for its writes. Thread-safe. */
 final class RequestProgress {
   private final PublishResponse.Builder response = PublishResponse.newBuilder();
+  private final SortedSet<Integer> runningSinkIndexes = new TreeSet<>();
   private int currentSinkIndex;
   private volatile boolean isCancelled;
 
   synchronized void setCurrentSink(int sinkIndex) {
     checkCancellation();
     currentSinkIndex = sinkIndex;
+  }
+
+  /** Starts a step that may run beside those of other sinks, until {@link #endSinkStep}. */
+  synchronized void beginSinkStep(int sinkIndex) {
+    checkCancellation();
+    runningSinkIndexes.add(sinkIndex);
+  }
+
+  synchronized void endSinkStep(int sinkIndex) {
+    runningSinkIndexes.remove(sinkIndex);
   }
 
   synchronized void setOutcome(int sinkIndex, WriteOutcome outcome) {
@@ -93,10 +106,15 @@ final class RequestProgress {
     response.addAllSinkWarnings(warnings);
   }
 
-  /** Attributes {@code error} to the current sink. The first failure is the one reported. */
+  /** Attributes {@code error} to a sink whose step is running, or else to the current sink. */
   synchronized void recordFailure(Throwable error) {
+    recordFailure(runningSinkIndexes.isEmpty() ? currentSinkIndex : runningSinkIndexes.first(), error);
+  }
+
+  /** The first failure is the one reported. */
+  synchronized void recordFailure(int sinkIndex, Throwable error) {
     if (!response.hasFailure()) {
-      response.setSinkIndex(currentSinkIndex).setFailure(FailureCodec.encodeFailure(error));
+      response.setSinkIndex(sinkIndex).setFailure(FailureCodec.encodeFailure(error));
     }
   }
 

@@ -103,6 +103,13 @@ public final class SqlSession {
     }
   }
 
+  /** Also executes the statements that the actions add. */
+  private void drainPipeline() throws SQLException {
+    while (getPipelineBytes() > 0 || hasUnverifiedResults()) {
+      flushPipeline();
+    }
+  }
+
   /**
    * Returns the text of the result's rows, which have no NULL; nothing if there is no result. A
    * pipeline predicts them, so this suits a result that is the same in most transactions.
@@ -172,7 +179,7 @@ public final class SqlSession {
 
   /** Also ends the pipeline, so that each further error is thrown by its own statement. */
   public void rollBackToSavepoint(String name) throws SQLException {
-    flushPipeline();
+    drainPipeline();
     pipeline = null;
     submit("ROLLBACK TO SAVEPOINT " + name);
   }
@@ -266,7 +273,7 @@ public final class SqlSession {
 
   /** Runs {@code query} for as long as the server has this session, within a transaction. */
   public <T> T runUnbounded(PostgresDatabase.Query<T> query) throws SQLException {
-    flushPipeline();
+    drainPipeline();
     SqlSession directSession = new SqlSession(connection, database);
     int timeoutMillis = connection.getNetworkTimeout();
     try (SessionWatchdog _ = new SessionWatchdog(directSession, Duration.ofMillis(timeoutMillis))) {
