@@ -296,9 +296,10 @@ class PostgresBulkLoadTest {
   private int publishRows(TableDefinition table, Mode mode, List<List<Object>> rows) {
     TestTables tables = new TestTables(directory);
     AtomicInteger rejectedCount = new AtomicInteger();
-    try (var committer =
-        (PostgresCommitter) tables.createSink(table, mode).createCommitter(TOKEN)) {
-      committer.publishCommit(new SinkCommit("job", 1, true, List.of()));
+    // The second commit of one committer is pipelined, and starts its COPY after more rows.
+    try (SinkCommitter firstCommitter = tables.createSink(table, mode).createCommitter(TOKEN);
+        var committer = (PostgresCommitter) tables.createSink(table, mode).createCommitter(TOKEN)) {
+      firstCommitter.publishCommit(new SinkCommit("job", 1, true, List.of()));
       committer.publishAcceptedRows(
           new SinkCommit("job", 2, true, tables.stageRows(table, mode, "job", rows)),
           rejectedRows -> rejectedCount.set(rejectedRows.size()));

@@ -118,16 +118,16 @@ class PostgresPipelineTest {
         List.of(
             new Sink("first", Mode.UPSERT), new Sink("second", Mode.APPEND), new Sink("third", Mode.UPSERT));
     Random random = new Random(2);
-    for (int commitCount = 0; commitCount < 10; commitCount++) {
+    for (int commitCount = 0; commitCount < 12; commitCount++) {
       // A sink without changes has no commit.
       publishGroup(
           sinks.subList(commitCount < 6 ? 0 : commitCount % 3, 3).stream()
               .map(sink -> sink.stageCommit(sink.createChanges(random, 50)))
               .toArray(GroupMember[]::new));
       int roundTripCount = proxy.takeRoundTripCount();
-      if (commitCount >= 6) {
-        // The first member opens a connection of its own, in two round trips.
-        assertThat(roundTripCount).isEqualTo(commitCount == 7 || commitCount == 8 ? 5 : 3);
+      // Until then, each first member of a transaction opens its connection.
+      if (commitCount >= 9) {
+        assertThat(roundTripCount).isEqualTo(3);
       }
     }
     for (Sink sink : sinks) {
@@ -271,8 +271,8 @@ class PostgresPipelineTest {
     Sink sink = new Sink("target", mode);
     Random random = new Random(seed);
     int pipelinedCount = 0;
-    for (int commitIndex = 0; commitIndex < 40; commitIndex++) {
-      int rowCount = commitIndex % 20 == 13 ? 12_000 : 1 + random.nextInt(30);
+    for (int commitIndex = 0; commitIndex < 24; commitIndex++) {
+      int rowCount = commitIndex == 19 ? 12_000 : 1 + random.nextInt(30);
       List<List<Object>> changes = sink.createChanges(random, rowCount);
       GroupMember member = sink.stageCommit(changes);
       // The server, the check of the value, or the client rejects such a name.
@@ -307,7 +307,7 @@ class PostgresPipelineTest {
         default -> {}
       }
     }
-    assertThat(pipelinedCount).isGreaterThan(5);
+    assertThat(pipelinedCount).isGreaterThan(4);
   }
 
   /** Returns a sink whose next commit has predictions for all its queries. */

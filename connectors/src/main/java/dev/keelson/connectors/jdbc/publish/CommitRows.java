@@ -1,5 +1,6 @@
 package dev.keelson.connectors.jdbc.publish;
 
+import dev.keelson.connectors.write.StagedContentReader;
 import dev.keelson.connectors.jdbc.metadata.SqlSession;
 import com.google.protobuf.ByteString;
 import dev.keelson.columnar.MemoryReservation;
@@ -22,7 +23,7 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
-/** The staged rows of one commit, of which one staged file is in memory at a time. */
+/** The staged rows of one commit, of which a few staged files are in memory at a time. */
 final class CommitRows {
   /** A value becomes a Java string, and then an element of the driver's encoded array. */
   private static final int TEXT_EXPANSION_FACTOR = 4;
@@ -201,9 +202,10 @@ final class CommitRows {
   }
 
   void readBatches(BatchAction action) throws SQLException {
-    try (MemoryReservation memory = sink.context().createMemoryReservation()) {
-      for (ByteString write : pendingWrites) {
-        byte[] content = RowStagingWriter.readContent(sink.context().objectStore(), write);
+    try (MemoryReservation memory = sink.context().createMemoryReservation();
+        StagedContentReader contents = new StagedContentReader(sink.context(), pendingWrites)) {
+      while (contents.hasNext()) {
+        byte[] content = contents.next();
         ResultFile.Reader reader = new ResultFile.Reader(new ByteArrayInputStream(content));
         for (RowBatch batch = reader.readBatch(); batch != null; batch = reader.readBatch()) {
           memory.resize(

@@ -1,5 +1,6 @@
 package dev.keelson.connectors.kafka.publish;
 
+import dev.keelson.connectors.write.StagedContentReader;
 import com.google.protobuf.ByteString;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
@@ -23,11 +24,6 @@ import java.util.function.ObjIntConsumer;
 final class StagedRecords {
   /** A staged file is in memory as its content, as decoded records and as queued batches. */
   private static final int COPY_COUNT = 3;
-
-  /** This many staged files are downloaded while the records of an earlier one are sent. */
-  private static final int MAX_DOWNLOAD_COUNT = 8;
-
-  private static final long DOWNLOAD_BYTES = StagedContent.MAX_FILE_BYTES;
 
   private final ConnectorContext context;
   private final KafkaTable table;
@@ -69,31 +65,14 @@ final class StagedRecords {
       BiConsumer<String, String> rejectionListener) {
     RecordRouter router =
         new RecordRouter(table, partitionCount, digest, output, rejectionListener);
-    Deque<Future<byte[]>> downloads = new ArrayDeque<>();
-    try (MemoryReservation memory = context.createMemoryReservation()) {
-      Iterator<ByteString> writes = pendingWrites.iterator();
-      while (writes.hasNext() || !downloads.isEmpty()) {
-        byte[] content =
-            downloads.isEmpty()
-                ? readContent(writes.next())
-                : ParallelRequests.getResult(downloads.remove());
-        long usedBytes = (long) COPY_COUNT * content.length;
-        memory.resize(usedBytes + downloads.size() * DOWNLOAD_BYTES);
-        while (writes.hasNext()
-            && downloads.size() < MAX_DOWNLOAD_COUNT
-            && memory.tryResize(usedBytes + (downloads.size() + 1) * DOWNLOAD_BYTES)) {
-          ByteString write = writes.next();
-          downloads.add(ParallelRequests.startRequest(() -> readContent(write)));
-        }
+    try (MemoryReservation memory = context.createMemoryReservation();
+        StagedContentReader contents = new StagedContentReader(context, pendingWrites)) {
+      while (contents.hasNext()) {
+        byte[] content = contents.next();
+        memory.resize((long) COPY_COUNT * content.length);
         router.routeContent(content);
       }
       router.flushRecords();
-    } finally {
-      downloads.forEach(download -> download.cancel(true));
     }
-  }
-
-  private byte[] readContent(ByteString write) {
-    return RowStagingWriter.readContent(context.objectStore(), write);
   }
 }
