@@ -1,5 +1,10 @@
 package dev.keelson.worker.publish;
 
+import static com.google.common.util.concurrent.Uninterruptibles.awaitUninterruptibly;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ConcurrentHashMap;
+import dev.keelson.storage.GuardedObjectStore;
+import dev.keelson.storage.ObjectStore;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -33,6 +38,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Publishes one commit to three output directories, whose names are their sink indexes. */
 class PublisherTest {
   @TempDir Path directory;
+  private ObjectStore store = new ObjectStores(Map.of());
   private RequestProgress progress = new RequestProgress();
   private FencingToken token = new FencingToken("cluster", 1);
 
@@ -43,6 +49,44 @@ class PublisherTest {
     assertThat(executeRequest(PublishRequest.newBuilder()))
         .isEqualTo(Map.of(0, WriteOutcome.WRITE_ABSENT));
     assertThat(directory.resolve("1")).doesNotExist();
+  }
+
+  @Test
+  void streamPublishesTheOtherSinksWhileTheFirstIsBlocked() {
+    CountDownLatch otherSinksStarted = new CountDownLatch(2);
+    Set<String> startedNames = ConcurrentHashMap.newKeySet();
+    store =
+        new GuardedObjectStore(
+            store,
+            uri -> {
+              for (String name : List.of("/1", "/2")) {
+                if (uri.contains(directory + name) && startedNames.add(name)) {
+                  otherSinksStarted.countDown();
+                }
+              }
+              if (uri.contains(directory + "/0")) {
+                assertThat(awaitUninterruptibly(otherSinksStarted, Duration.ofSeconds(30))).isTrue();
+                throw new KeelsonException(ErrorCode.SERVICE_UNAVAILABLE, "The table is down");
+              }
+            });
+
+    assertThat(executeRequest(PublishRequest.newBuilder().setIsStream(true)))
+        .isEqualTo(Map.of(1, WriteOutcome.WRITE_PUBLISHED, 2, WriteOutcome.WRITE_PUBLISHED));
+    assertThat(progress.getResponse().getFailure().getMessage()).contains("The table is down");
+    assertThat(progress.getResponse().getSinkIndex()).isZero();
+  }
+
+  @Test
+  void withdrawalNamesTheSinkThatIsStillRunning() {
+    progress.beginSinkStep(2);
+    progress.beginSinkStep(1);
+    progress.beginSinkStep(0);
+    progress.endSinkStep(0);
+    progress.endSinkStep(1);
+
+    progress.cancelRequest();
+
+    assertThat(progress.getResponse().getSinkIndex()).isEqualTo(2);
   }
 
   @Test
@@ -267,7 +311,9 @@ class PublisherTest {
           .getTableBuilder()
           .addAllColumns(TypeCodec.encodeFields(List.of(new Field("id", DataType.BIGINT))))
           .putAllOptions(
-              Map.of(
+              request.getIsStream()
+                  ? Map.of("connector", "delta", "path", directory + "/" + sinkIndex)
+                  : Map.of(
                   "connector", "filesystem", "format", "csv", "path", directory + "/" + sinkIndex));
     }
 
@@ -279,6 +325,6 @@ class PublisherTest {
 
   private ConnectorContext createContext() {
     return new ConnectorContext(
-        new ObjectStores(Map.of()), ObjectUris.toUri(directory.resolve("storage")), Map.of());
+        store, ObjectUris.toUri(directory.resolve("storage")), Map.of());
   }
 }

@@ -1,6 +1,5 @@
 package dev.keelson.connectors.jdbc.metadata;
 
-import dev.keelson.columnar.BackgroundThreads;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.concurrent.CompletableFuture;
@@ -25,7 +24,7 @@ public final class WriteTimeout implements AutoCloseable {
   private static void abortIfLate(Connection connection, boolean isInTime) {
     try {
       if (!isInTime) {
-        connection.abort(task -> BackgroundThreads.startDetachedTask("postgres-abort", task));
+        connection.abort(Thread.ofPlatform().name("postgres-abort").daemon()::start);
       }
     } catch (SQLException e) {
       throw new IllegalStateException("The driver refused to abort a connection", e);
