@@ -168,6 +168,19 @@ class PostgresPipelineTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"ALTER TABLE target ADD note text", "ALTER TABLE target ALTER name TYPE text"})
+  void repeatsThePipelineAfterAHarmlessChange(String change) throws SQLException {
+    Sink sink = startUpserts(CREATE_TARGET);
+    postgres.execute(change);
+
+    publishGroup(sink.stageCommit(sink.createChanges(new Random(6), 20)));
+
+    assertThat(proxy.takeRoundTripCount()).isBetween(5, 8);
+    sink.assertRows();
+  }
+
   @Test
   void fencedCommitterSendsNoRow() throws SQLException {
     Sink sink =

@@ -116,21 +116,14 @@ public final class SqlSession {
    */
   public List<List<String>> execute(String sql, Object... parameters) throws SQLException {
     List<Object> key = ResultPredictions.createKey(sql, parameters);
-    Optional<List<List<String>>> predictedRows =
-        pipeline == null ? Optional.empty() : predictions.findRows(key);
-    if (predictedRows.isEmpty()) {
-      List<List<String>> rows = executeNow(sql, parameters).getRows();
-      predictions.recordRows(key, rows);
-      return rows;
+    Optional<List<List<String>>> predictedRows = predictions.findRows(key);
+    if (pipeline != null && predictedRows.isPresent()) {
+      pipeline.addQuery(key, new SqlStatement(sql, parameters), predictedRows.get());
+      return predictedRows.get();
     }
-    SqlStatement statement = submit(sql, parameters);
-    runAfterResults(
-        () -> {
-          if (!statement.getRows().equals(predictedRows.get())) {
-            throw new PipelineAbortedException("The result has changed: " + sql);
-          }
-        });
-    return predictedRows.get();
+    List<List<String>> rows = executeNow(sql, parameters).getRows();
+    predictions.recordRows(key, rows);
+    return rows;
   }
 
   /** Returns the statement with its actual result, which costs a round trip. */
@@ -208,7 +201,7 @@ public final class SqlSession {
 
   /** If true, a failure of the caller may stem from a wrong prediction. */
   public boolean hasUnverifiedResults() {
-    return pipeline != null && pipeline.hasActions();
+    return pipeline != null && pipeline.hasUnverifiedResults();
   }
 
   /**

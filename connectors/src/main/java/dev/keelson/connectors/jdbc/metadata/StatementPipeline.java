@@ -23,9 +23,12 @@ final class StatementPipeline {
    */
   private static final long MAX_BUFFERED_BYTES = 32 << 10;
 
+  private record PredictedQuery(List<Object> key, SqlStatement query, List<List<String>> rows) {}
+
   private final Connection connection;
   private final ResultPredictions predictions;
   private final Queue<SqlAction> actions = new ArrayDeque<>();
+  private final List<PredictedQuery> predictedQueries = new ArrayList<>();
   private List<SqlStatement> statements = new ArrayList<>();
   private long byteCount;
   private boolean expectsLongResponses;
@@ -44,8 +47,8 @@ final class StatementPipeline {
     return byteCount;
   }
 
-  boolean hasActions() {
-    return !actions.isEmpty();
+  boolean hasUnverifiedResults() {
+    return !actions.isEmpty() || !predictedQueries.isEmpty();
   }
 
   void addStatement(SqlStatement statement) throws SQLException {
@@ -59,12 +62,18 @@ final class StatementPipeline {
     byteCount += statementBytes;
   }
 
+  void addQuery(List<Object> key, SqlStatement query, List<List<String>> predictedRows)
+      throws SQLException {
+    addStatement(query);
+    predictedQueries.add(new PredictedQuery(key, query, predictedRows));
+  }
+
   void addAction(SqlAction action) {
     actions.add(action);
   }
 
   /**
-   * Executes the statements, and then the actions. What those add stays in the pipeline.
+   * Executes the statements, verifies the predictions, and runs the actions. What those add stays in the pipeline.
    *
    * @return the server's notices
    * @throws SQLException only for an outage or a lock, which a repetition would not avoid
@@ -85,6 +94,7 @@ final class StatementPipeline {
       if (!notices.isEmpty()) {
         predictions.recordNotices();
       }
+      verifyPredictions();
       for (SqlAction action : dueActions) {
         action.execute();
       }
@@ -96,6 +106,19 @@ final class StatementPipeline {
       throw new PipelineAbortedException(e);
     } catch (KeelsonException e) {
       throw new PipelineAbortedException(e);
+    }
+  }
+
+  /** Corrects all wrong predictions before it throws, so that the next attempt can succeed. */
+  private void verifyPredictions() {
+    List<PredictedQuery> wrongQueries =
+        predictedQueries.stream()
+            .filter(predicted -> !predicted.query.getRows().equals(predicted.rows))
+            .toList();
+    predictedQueries.clear();
+    wrongQueries.forEach(wrong -> predictions.recordRows(wrong.key, wrong.query.getRows()));
+    if (!wrongQueries.isEmpty()) {
+      throw new PipelineAbortedException("The result has changed: " + wrongQueries.getFirst().key);
     }
   }
 }

@@ -39,6 +39,9 @@ public final class PostgresCommitter implements SinkCommitter {
   /** A scan of this many rows takes about a second, by which it delays a resume or a failover. */
   private static final long MAX_INITIALLY_SCANNED_ROW_COUNT = 1_000_000;
 
+  /** One change of a table can invalidate a prediction in each of a commit's two flushes. */
+  private static final int MAX_PIPELINED_ATTEMPT_COUNT = 3;
+
   private final PostgresSinkDefinition sink;
   private final FencingToken token;
   private final PacedScan checksumScan;
@@ -145,8 +148,8 @@ public final class PostgresCommitter implements SinkCommitter {
 
   /**
    * Pipelines a stream's commit in three round trips: the locks and checks, the rows and markers,
-   * and the checksums with COMMIT. Whatever the pipeline does not expect, such as an altered table
-   * or a rejected row, is left to a second transaction without a pipeline.
+   * and the checksums with COMMIT. After a wrong prediction, as for an altered table, the
+   * transaction is repeated. Errors and rejected rows are left to a transaction without a pipeline.
    */
   @Override
   public void publishGroup(List<GroupMember> members) {
@@ -156,9 +159,9 @@ public final class PostgresCommitter implements SinkCommitter {
     // The first commit creates or replaces the table, so its results predict nothing.
     if (members.stream().anyMatch(member -> member.commit().sequenceNumber() <= 1)) {
       runTransaction(sinks, body);
-    } else if (!committers.stream().allMatch(committer -> committer.hasPublished)
-        || !tryTransaction(sinks, body, predictions, true)) {
-      var _ = tryTransaction(sinks, body, predictions, false);
+    } else {
+      boolean isPipelined = committers.stream().allMatch(committer -> committer.hasPublished);
+      runTransaction(sinks, body, predictions, isPipelined ? MAX_PIPELINED_ATTEMPT_COUNT : 0);
     }
     for (PostgresCommitter committer : committers) {
       committer.hasPublished = true;
@@ -369,28 +372,41 @@ public final class PostgresCommitter implements SinkCommitter {
   }
 
   private void runTransaction(List<PostgresSinkDefinition> sinks, TransactionBody body) {
-    var _ = tryTransaction(sinks, body, new ResultPredictions(), false);
+    runTransaction(sinks, body, new ResultPredictions(), 0);
   }
 
-  /** Returns false, after a rollback, if the pipeline was aborted. */
-  private boolean tryTransaction(
+  private void runTransaction(
       List<PostgresSinkDefinition> sinks,
       TransactionBody body,
       ResultPredictions results,
-      boolean isPipelined) {
+      int maxPipelinedAttemptCount) {
     boolean hasEnded = false;
     try {
       if (lease == null) {
         lease = sink.database().acquireConnection();
       }
-      SqlSession session =
-          new SqlSession(lease.getConnection(), Optional.of(sink.database()), results);
-      if (isPipelined) {
-        session.startPipeline();
+      Connection connection = lease.getConnection();
+      int remainingCount = maxPipelinedAttemptCount;
+      while (!hasEnded) {
+        SqlSession session = new SqlSession(connection, Optional.of(sink.database()), results);
+        if (remainingCount > 0) {
+          session.startPipeline();
+        }
+        try {
+          executeTransaction(session, sinks, body);
+          hasEnded = true;
+        } catch (RuntimeException e) {
+          if (!(e instanceof PipelineAbortedException) && !session.hasUnverifiedResults()) {
+            throw e;
+          }
+          LOGGER.debug("Repeating a commit to {}: {}", sink.getTableIdentity(), e.toString());
+          connection.rollback();
+          remainingCount =
+              e instanceof PipelineAbortedException abort && abort.isWrongPrediction()
+                  ? remainingCount - 1
+                  : 0;
+        }
       }
-      boolean isComplete = tryBody(session, sinks, body);
-      hasEnded = true;
-      return isComplete;
     } catch (SQLException e) {
       throw PostgresDatabase.translateFailure(
           "write "
@@ -405,25 +421,14 @@ public final class PostgresCommitter implements SinkCommitter {
     }
   }
 
-  private boolean tryBody(
+  private void executeTransaction(
       SqlSession session, List<PostgresSinkDefinition> sinks, TransactionBody body)
       throws SQLException {
-    try {
-      configureTransaction(session);
-      if (body.execute(session, resolveTargets(session, sinks))) {
-        session.commitTransaction();
-      } else {
-        session.connection().rollback();
-      }
-      return true;
-    } catch (RuntimeException e) {
-      if (!(e instanceof PipelineAbortedException) && !session.hasUnverifiedResults()) {
-        throw e;
-      }
-      LOGGER.debug(
-          "Repeating a commit to {} without a pipeline: {}", sink.getTableIdentity(), e.toString());
+    configureTransaction(session);
+    if (body.execute(session, resolveTargets(session, sinks))) {
+      session.commitTransaction();
+    } else {
       session.connection().rollback();
-      return false;
     }
   }
 
