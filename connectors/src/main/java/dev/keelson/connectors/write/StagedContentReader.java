@@ -1,12 +1,10 @@
 package dev.keelson.connectors.write;
 
-import dev.keelson.columnar.MemoryReservation;
-import dev.keelson.storage.ObjectStore;
-import com.google.common.collect.Iterators;
-import com.google.common.collect.PeekingIterator;
 import com.google.protobuf.ByteString;
+import dev.keelson.columnar.MemoryReservation;
 import dev.keelson.formats.io.ParallelRequests;
 import dev.keelson.spi.ConnectorContext;
+import dev.keelson.storage.ObjectStore;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Iterator;

@@ -116,7 +116,9 @@ class PostgresPipelineTest {
     resources.add(proxy);
     List<Sink> sinks =
         List.of(
-            new Sink("first", Mode.UPSERT), new Sink("second", Mode.APPEND), new Sink("third", Mode.UPSERT));
+            new Sink("first", Mode.UPSERT),
+            new Sink("second", Mode.APPEND),
+            new Sink("third", Mode.UPSERT));
     Random random = new Random(2);
     for (int commitCount = 0; commitCount < 12; commitCount++) {
       // A sink without changes has no commit.
@@ -183,10 +185,9 @@ class PostgresPipelineTest {
 
   @Test
   void fencedCommitterSendsNoRow() throws SQLException {
-    Sink sink =
-        startUpserts(
-            CREATE_TARGET + "; ALTER TABLE target ADD serial_number bigserial");
-    List<String> lastNumber = postgres.queryColumn("SELECT last_value FROM target_serial_number_seq");
+    Sink sink = startUpserts(CREATE_TARGET + "; ALTER TABLE target ADD serial_number bigserial");
+    List<String> lastNumber =
+        postgres.queryColumn("SELECT last_value FROM target_serial_number_seq");
     sink.createCommitter(new FencingToken(TOKEN.clusterId(), TOKEN.epoch(), 1)).fenceTable();
 
     assertFailure(
@@ -207,8 +208,7 @@ class PostgresPipelineTest {
           .execute(
               "BEGIN; SET application_name = 'keelson %s 0.0'; SELECT pg_advisory_xact_lock(%d, %d); UPDATE target SET name = 'stale'"
                   .formatted(
-                      UUID.nameUUIDFromBytes(
-                          TOKEN.clusterId().getBytes(UTF_8)),
+                      UUID.nameUUIDFromBytes(TOKEN.clusterId().getBytes(UTF_8)),
                       0x6B65656C,
                       "\"public\".\"target\"".hashCode()));
 
@@ -258,7 +258,9 @@ class PostgresPipelineTest {
 
     publishGroup(
         sink.stageCommit(
-            LongStream.range(0, 9000).mapToObj(id -> createRow(id, "y".repeat(50), false)).toList()));
+            LongStream.range(0, 9000)
+                .mapToObj(id -> createRow(id, "y".repeat(50), false))
+                .toList()));
 
     assertThat(proxy.takeRoundTripCount()).isGreaterThanOrEqualTo(7);
     sink.assertRows();
@@ -312,7 +314,8 @@ class PostgresPipelineTest {
       sink.assertRows();
       switch (random.nextInt(16)) {
         case 0 -> postgres.execute("VACUUM FULL " + baseName);
-        case 1 -> postgres.execute("ALTER TABLE %s ADD extra_%d int".formatted(baseName, commitIndex));
+        case 1 ->
+            postgres.execute("ALTER TABLE %s ADD extra_%d int".formatted(baseName, commitIndex));
         case 2 -> postgres.execute("UPDATE %s SET name = name".formatted(baseName));
         case 3 ->
             postgres.execute(
@@ -377,13 +380,20 @@ class PostgresPipelineTest {
     List<List<Object>> createChanges(Random random, int rowCount) {
       List<List<Object>> changes = new ArrayList<>();
       long storedIdCount = mode == Mode.UPSERT ? Math.min(nextId, rowCount / 2) : 0;
-      for (long id : random.longs(0, nextId + 1).filter(id -> id < nextId).distinct().limit(storedIdCount).toArray()) {
+      for (long id :
+          random
+              .longs(0, nextId + 1)
+              .filter(id -> id < nextId)
+              .distinct()
+              .limit(storedIdCount)
+              .toArray()) {
         boolean isDeletion = expectedNamesById.containsKey(id) && random.nextInt(4) == 0;
         changes.add(createRow(id, "n" + random.nextInt(1000), isDeletion));
       }
       while (changes.size() < rowCount) {
         String name = "n" + random.nextInt(1000);
-        changes.add(mode == Mode.UPSERT ? createRow(nextId++, name, false) : createRow(nextId++, name));
+        changes.add(
+            mode == Mode.UPSERT ? createRow(nextId++, name, false) : createRow(nextId++, name));
       }
       return changes;
     }
@@ -411,7 +421,9 @@ class PostgresPipelineTest {
 
     void assertRows() throws SQLException {
       assertThat(
-              postgres.queryColumn("SELECT id || ' ' || name FROM " + tableName).stream().sorted().toList())
+              postgres.queryColumn("SELECT id || ' ' || name FROM " + tableName).stream()
+                  .sorted()
+                  .toList())
           .isEqualTo(
               expectedNamesById.entrySet().stream()
                   .map(row -> row.getKey() + " " + row.getValue())

@@ -65,7 +65,9 @@ final class RoundTripProxy implements AutoCloseable {
       int length = input.readInt();
       byte[] body = input.readNBytes(length - Integer.BYTES);
       // These are Sync, CopyDone and a simple query. The driver does not wait after its BEGIN.
-      if (type == 'S' || type == 'c' || (type == 'Q' && !new String(body, UTF_8).equals("BEGIN\0"))) {
+      if (type == 'S'
+          || type == 'c'
+          || (type == 'Q' && !new String(body, UTF_8).equals("BEGIN\0"))) {
         roundTripCount.incrementAndGet();
         if (remainingResponseCount.decrementAndGet() == 0) {
           client.close();

@@ -1,14 +1,13 @@
 package dev.keelson.worker.publish;
 
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import dev.keelson.protocol.control.PublishRequest;
 import dev.keelson.spi.ConnectorRegistry;
 import dev.keelson.spi.publish.FencingToken;
 import dev.keelson.spi.publish.SinkCommitter;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

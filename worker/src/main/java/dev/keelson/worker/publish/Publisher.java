@@ -276,7 +276,9 @@ final class Publisher implements AutoCloseable {
     return List.copyOf(sequences.values());
   }
 
-  /** Returns whether all {@code groups} hold the commit. A failure of the first ends the sequence. */
+  /**
+   * Returns whether all {@code groups} hold the commit. A failure of the first ends the sequence.
+   */
   private boolean tryPublishSequence(
       PublishRequest request, List<List<SinkWrites>> groups, RequestProgress progress) {
     boolean skipsFailedSinks = request.getSkipsFailedSinks();

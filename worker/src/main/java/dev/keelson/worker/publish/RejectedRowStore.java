@@ -1,6 +1,5 @@
 package dev.keelson.worker.publish;
 
-import java.util.concurrent.ConcurrentHashMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.keelson.api.client.ApiJson;
@@ -19,12 +18,11 @@ import dev.keelson.storage.ObjectStore;
 import dev.keelson.storage.ObjectUpload;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 
 /**

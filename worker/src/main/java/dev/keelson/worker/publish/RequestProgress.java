@@ -1,7 +1,5 @@
 package dev.keelson.worker.publish;
 
-import java.util.SortedSet;
-import java.util.TreeSet;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.protocol.FailureCodec;
@@ -9,6 +7,8 @@ import dev.keelson.protocol.control.PublishResponse;
 import dev.keelson.protocol.control.WriteOutcome;
 import dev.keelson.spi.publish.WriteTracker;
 import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
 
 /** The response to one request as far as it is known, and the gate for its writes. Thread-safe. */
 final class RequestProgress {
@@ -108,7 +108,8 @@ final class RequestProgress {
 
   /** Attributes {@code error} to a sink whose step is running, or else to the current sink. */
   synchronized void recordFailure(Throwable error) {
-    recordFailure(runningSinkIndexes.isEmpty() ? currentSinkIndex : runningSinkIndexes.first(), error);
+    recordFailure(
+        runningSinkIndexes.isEmpty() ? currentSinkIndex : runningSinkIndexes.first(), error);
   }
 
   /** The first failure is the one reported. */

@@ -1,10 +1,6 @@
 package dev.keelson.worker.publish;
 
 import static com.google.common.util.concurrent.Uninterruptibles.awaitUninterruptibly;
-import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.ConcurrentHashMap;
-import dev.keelson.storage.GuardedObjectStore;
-import dev.keelson.storage.ObjectStore;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -20,6 +16,8 @@ import dev.keelson.spi.ConnectorContext;
 import dev.keelson.spi.publish.FencingToken;
 import dev.keelson.spi.publish.RejectedRow;
 import dev.keelson.spi.publish.WriteTracker;
+import dev.keelson.storage.GuardedObjectStore;
+import dev.keelson.storage.ObjectStore;
 import dev.keelson.storage.ObjectStores;
 import dev.keelson.storage.ObjectUris;
 import java.io.IOException;
@@ -29,6 +27,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -65,7 +65,8 @@ class PublisherTest {
                 }
               }
               if (uri.contains(directory + "/0")) {
-                assertThat(awaitUninterruptibly(otherSinksStarted, Duration.ofSeconds(30))).isTrue();
+                assertThat(awaitUninterruptibly(otherSinksStarted, Duration.ofSeconds(30)))
+                    .isTrue();
                 throw new KeelsonException(ErrorCode.SERVICE_UNAVAILABLE, "The table is down");
               }
             });
@@ -314,7 +315,12 @@ class PublisherTest {
               request.getIsStream()
                   ? Map.of("connector", "delta", "path", directory + "/" + sinkIndex)
                   : Map.of(
-                  "connector", "filesystem", "format", "csv", "path", directory + "/" + sinkIndex));
+                      "connector",
+                      "filesystem",
+                      "format",
+                      "csv",
+                      "path",
+                      directory + "/" + sinkIndex));
     }
 
     try (Publisher publisher = new Publisher(createContext(), token)) {
@@ -324,7 +330,6 @@ class PublisherTest {
   }
 
   private ConnectorContext createContext() {
-    return new ConnectorContext(
-        store, ObjectUris.toUri(directory.resolve("storage")), Map.of());
+    return new ConnectorContext(store, ObjectUris.toUri(directory.resolve("storage")), Map.of());
   }
 }

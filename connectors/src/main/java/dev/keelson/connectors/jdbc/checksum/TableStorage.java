@@ -1,9 +1,9 @@
 package dev.keelson.connectors.jdbc.checksum;
 
-import dev.keelson.connectors.jdbc.metadata.SqlStatement;
-import com.google.common.collect.ObjectArrays;
 import com.google.common.collect.Lists;
+import com.google.common.collect.ObjectArrays;
 import dev.keelson.connectors.jdbc.metadata.SqlSession;
+import dev.keelson.connectors.jdbc.metadata.SqlStatement;
 import dev.keelson.connectors.jdbc.metadata.TableName;
 import java.sql.SQLException;
 import java.util.List;
@@ -87,8 +87,8 @@ public record TableStorage(SqlSession session, TableName name) {
    * Selects the latest id from {@code minId} to the {@code xmin} of a marker that precedes every
    * other running transaction which writes the table.
    */
-  public SqlStatement selectWriterHorizon(long minId, String markerQuery, Object... markerParameters)
-      throws SQLException {
+  public SqlStatement selectWriterHorizon(
+      long minId, String markerQuery, Object... markerParameters) throws SQLException {
     return session.submit(
         TableName.WITH_RELATED_TABLES
             + """

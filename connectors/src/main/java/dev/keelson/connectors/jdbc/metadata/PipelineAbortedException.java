@@ -15,7 +15,9 @@ public final class PipelineAbortedException extends RuntimeException {
     super(cause.getMessage(), cause);
   }
 
-  /** If true, the predictions have been corrected. Otherwise a statement or an action has failed. */
+  /**
+   * If true, the predictions have been corrected. Otherwise a statement or an action has failed.
+   */
   public boolean isWrongPrediction() {
     return getCause() == null;
   }

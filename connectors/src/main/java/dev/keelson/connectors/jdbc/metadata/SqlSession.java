@@ -1,17 +1,16 @@
 package dev.keelson.connectors.jdbc.metadata;
 
-import java.util.stream.Stream;
 import com.google.common.collect.Lists;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.SQLWarning;
-import java.sql.Savepoint;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.util.PSQLWarning;
 
@@ -281,7 +280,8 @@ public final class SqlSession {
 
   /** The scan may have to pass any number of deleted rows. */
   public boolean hasRows(String fromClause, Object... parameters) throws SQLException {
-    return !executePipelinedOrUnbounded("SELECT FROM %s LIMIT 1".formatted(fromClause), parameters).isEmpty();
+    return !executePipelinedOrUnbounded("SELECT FROM %s LIMIT 1".formatted(fromClause), parameters)
+        .isEmpty();
   }
 
   public String queryText(String sql, Object... parameters) throws SQLException {

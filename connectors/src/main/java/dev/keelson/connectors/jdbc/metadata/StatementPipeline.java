@@ -73,7 +73,8 @@ final class StatementPipeline {
   }
 
   /**
-   * Executes the statements, verifies the predictions, and runs the actions. What those add stays in the pipeline.
+   * Executes the statements, verifies the predictions, and runs the actions. What those add stays
+   * in the pipeline.
    *
    * @return the server's notices
    * @throws SQLException only for an outage or a lock, which a repetition would not avoid

@@ -1,5 +1,6 @@
 package dev.keelson.connectors.jdbc.metadata;
 
+import dev.keelson.columnar.BackgroundThreads;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.concurrent.CompletableFuture;
@@ -24,7 +25,7 @@ public final class WriteTimeout implements AutoCloseable {
   private static void abortIfLate(Connection connection, boolean isInTime) {
     try {
       if (!isInTime) {
-        connection.abort(Thread.ofPlatform().name("postgres-abort").daemon()::start);
+        connection.abort(task -> BackgroundThreads.startDetachedTask("postgres-abort", task));
       }
     } catch (SQLException e) {
       throw new IllegalStateException("The driver refused to abort a connection", e);

@@ -1,7 +1,5 @@
 package dev.keelson.connectors.jdbc.publish;
 
-import dev.keelson.connectors.write.StagedContentReader;
-import dev.keelson.connectors.jdbc.metadata.SqlSession;
 import com.google.protobuf.ByteString;
 import dev.keelson.columnar.MemoryReservation;
 import dev.keelson.columnar.ResultFile;
@@ -9,15 +7,14 @@ import dev.keelson.columnar.RowBatch;
 import dev.keelson.connectors.jdbc.checksum.RowChecksum;
 import dev.keelson.connectors.jdbc.metadata.PostgresDatabase;
 import dev.keelson.connectors.jdbc.metadata.PostgresSinkDefinition;
+import dev.keelson.connectors.jdbc.metadata.SqlSession;
 import dev.keelson.connectors.jdbc.metadata.TableName;
-import dev.keelson.connectors.write.RowStagingWriter;
+import dev.keelson.connectors.write.StagedContentReader;
 import dev.keelson.protocol.plan.SinkDefinition.Mode;
 import dev.keelson.spi.publish.GroupMember;
 import dev.keelson.spi.publish.RejectedRowHandler;
 import java.io.ByteArrayInputStream;
-import java.sql.Connection;
 import java.sql.SQLException;
-import java.sql.Savepoint;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
@@ -117,7 +114,8 @@ final class CommitRows {
   private final class LoadAttempt implements BatchAction {
     private boolean usesCopy;
     private long rowCount;
-    private long nextSegmentRowCount = session.isPipelined() ? MIN_LARGE_ROW_COUNT : MIN_BULK_ROW_COUNT;
+    private long nextSegmentRowCount =
+        session.isPipelined() ? MIN_LARGE_ROW_COUNT : MIN_BULK_ROW_COUNT;
 
     // The state at the start of the current segment.
     @Nullable String savepoint;
@@ -185,12 +183,12 @@ final class CommitRows {
    */
   boolean mayWriteOtherRows() throws SQLException {
     return session.queryBoolean(
-            TableName.WITH_RELATED_TABLES
-                + """
+        TableName.WITH_RELATED_TABLES
+            + """
                 SELECT EXISTS (SELECT FROM pg_trigger WHERE tgrelid IN (TABLE related) AND NOT tgisinternal)
                   OR EXISTS (SELECT FROM pg_rewrite WHERE ev_class IN (TABLE related) AND ev_type <> '1')
                 """,
-            sink.tableName());
+        sink.tableName());
   }
 
   RowStatements getStatements() {

@@ -1,15 +1,15 @@
 package dev.keelson.connectors.jdbc.publish;
 
-import dev.keelson.connectors.jdbc.metadata.ResultPredictions;
-import dev.keelson.connectors.jdbc.metadata.PipelineAbortedException;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.jdbc.checksum.PacedScan;
 import dev.keelson.connectors.jdbc.metadata.ConnectionPool;
+import dev.keelson.connectors.jdbc.metadata.PipelineAbortedException;
 import dev.keelson.connectors.jdbc.metadata.PostgresDatabase;
 import dev.keelson.connectors.jdbc.metadata.PostgresSinkDefinition;
+import dev.keelson.connectors.jdbc.metadata.ResultPredictions;
 import dev.keelson.connectors.jdbc.metadata.SqlSession;
 import dev.keelson.connectors.jdbc.metadata.TableName;
 import dev.keelson.spi.publish.FencingToken;
@@ -19,13 +19,11 @@ import dev.keelson.spi.publish.SinkCommit;
 import dev.keelson.spi.publish.SinkCommitter;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.sql.SQLWarning;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
-import org.postgresql.util.PSQLWarning;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -1,13 +1,12 @@
 package dev.keelson.connectors.jdbc.publish;
 
-import dev.keelson.connectors.jdbc.metadata.SqlAction;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.jdbc.checksum.RowChecksum;
 import dev.keelson.connectors.jdbc.metadata.PostgresDatabase;
+import dev.keelson.connectors.jdbc.metadata.SqlAction;
 import dev.keelson.connectors.jdbc.metadata.SqlSession;
 import java.sql.SQLException;
-import java.sql.Savepoint;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;

@@ -1,9 +1,5 @@
 package dev.keelson.connectors.jdbc.publish;
 
-import dev.keelson.connectors.jdbc.metadata.SqlStatement;
-import java.util.function.BinaryOperator;
-import java.util.LongSummaryStatistics;
-import org.jspecify.annotations.Nullable;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import dev.keelson.columnar.BytesColumn;
@@ -17,20 +13,23 @@ import dev.keelson.connectors.jdbc.checksum.RowChecksum;
 import dev.keelson.connectors.jdbc.metadata.PostgresDatabase;
 import dev.keelson.connectors.jdbc.metadata.PostgresSinkDefinition;
 import dev.keelson.connectors.jdbc.metadata.SqlSession;
+import dev.keelson.connectors.jdbc.metadata.SqlStatement;
 import dev.keelson.connectors.write.RowChanges;
 import dev.keelson.protocol.plan.SinkDefinition.Mode;
 import java.sql.SQLException;
-import java.sql.Savepoint;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.StringJoiner;
+import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Inserts, upserts and deletes batches of rows. Rows travel as one array per column. */
 final class RowStatements {
@@ -141,7 +140,9 @@ final class RowStatements {
     }
   }
 
-  /** Returns whether the table stores exactly the rows that it gets. Follows {@link #checkTable}. */
+  /**
+   * Returns whether the table stores exactly the rows that it gets. Follows {@link #checkTable}.
+   */
   boolean isPlainTable() throws SQLException {
     if (isPlainTable == null) {
       isPlainTable = session.queryBoolean(IS_PLAIN_TABLE, qualifiedName, qualifiedName);

@@ -1,13 +1,12 @@
 package dev.keelson.connectors.jdbc.publish;
 
-import dev.keelson.connectors.jdbc.metadata.SqlStatement;
-import java.util.function.Supplier;
 import dev.keelson.connectors.jdbc.checksum.RowChecksum;
 import dev.keelson.connectors.jdbc.checksum.TableState;
 import dev.keelson.connectors.jdbc.checksum.TableStorage;
 import dev.keelson.connectors.jdbc.metadata.PostgresSinkDefinition;
 import dev.keelson.connectors.jdbc.metadata.PostgresSinkOptions;
 import dev.keelson.connectors.jdbc.metadata.SqlSession;
+import dev.keelson.connectors.jdbc.metadata.SqlStatement;
 import dev.keelson.connectors.jdbc.metadata.TableName;
 import dev.keelson.connectors.jdbc.migration.MarkerMigration;
 import dev.keelson.connectors.jdbc.publish.CommitTable.Entry;
@@ -15,6 +14,7 @@ import dev.keelson.connectors.jdbc.publish.CommitTable.Kind;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /**
  * Maintains and verifies the checksum of a stream job's table. One instance serves one transaction.
@@ -143,9 +143,7 @@ final class TableIntegrity {
   }
 
   private boolean hasOnlyAddedRows(TableState state) throws SQLException {
-    return !target
-            .session()
-            .hasRows(target.getQualifiedName() + " OFFSET ?", state.addedRowCount())
+    return !target.session().hasRows(target.getQualifiedName() + " OFFSET ?", state.addedRowCount())
         && !storage.hasRowUpTo(state.precedingId());
   }
 

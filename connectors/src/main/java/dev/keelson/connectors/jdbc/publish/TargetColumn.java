@@ -1,7 +1,5 @@
 package dev.keelson.connectors.jdbc.publish;
 
-import dev.keelson.connectors.jdbc.metadata.SqlStatement;
-import java.util.function.Consumer;
 import com.google.common.collect.Lists;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
@@ -13,14 +11,15 @@ import dev.keelson.columnar.TypeKind;
 import dev.keelson.connectors.jdbc.metadata.PostgresSinkDefinition;
 import dev.keelson.connectors.jdbc.metadata.PostgresTypes;
 import dev.keelson.connectors.jdbc.metadata.SqlSession;
+import dev.keelson.connectors.jdbc.metadata.SqlStatement;
 import dev.keelson.formats.IntegerTypes;
 import dev.keelson.protocol.plan.SinkDefinition.Mode;
 import dev.keelson.spi.TableColumns;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**

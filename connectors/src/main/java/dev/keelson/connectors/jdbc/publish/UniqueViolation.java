@@ -6,7 +6,6 @@ import dev.keelson.connectors.jdbc.metadata.SqlSession;
 import dev.keelson.connectors.jdbc.metadata.TableName;
 import dev.keelson.protocol.plan.SinkDefinition.Mode;
 import java.sql.SQLException;
-import java.sql.Savepoint;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;

@@ -1,6 +1,5 @@
 package dev.keelson.connectors.kafka.publish;
 
-import dev.keelson.connectors.write.StagedContentReader;
 import com.google.protobuf.ByteString;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
@@ -8,15 +7,9 @@ import dev.keelson.columnar.MemoryReservation;
 import dev.keelson.connectors.kafka.metadata.KafkaTable;
 import dev.keelson.connectors.kafka.write.EncodedBatch;
 import dev.keelson.connectors.publish.RejectedRows;
-import dev.keelson.connectors.write.RowStagingWriter;
-import dev.keelson.connectors.write.StagedContent;
-import dev.keelson.formats.io.ParallelRequests;
+import dev.keelson.connectors.write.StagedContentReader;
 import dev.keelson.spi.ConnectorContext;
 import dev.keelson.spi.publish.RejectedRowHandler;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.Iterator;
-import java.util.concurrent.Future;
 import java.util.function.BiConsumer;
 import java.util.function.ObjIntConsumer;
 

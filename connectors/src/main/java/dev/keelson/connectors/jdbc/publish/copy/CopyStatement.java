@@ -1,12 +1,10 @@
 package dev.keelson.connectors.jdbc.publish.copy;
 
-import dev.keelson.connectors.jdbc.metadata.WriteTimeout;
 import dev.keelson.columnar.ByteWriter;
 import dev.keelson.columnar.RowBatch;
+import dev.keelson.connectors.jdbc.metadata.WriteTimeout;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyIn;
