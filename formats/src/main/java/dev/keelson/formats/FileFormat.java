@@ -1,5 +1,6 @@
 package dev.keelson.formats;
 
+import dev.keelson.protocol.connector.FieldIdMapping;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.MemoryReservation;
 import dev.keelson.spi.read.SplitReader;
@@ -32,6 +33,11 @@ public interface FileFormat {
    */
   default Map<String, String> readDurationUnits(ObjectMetadata file, List<Field> columns) {
     return Map.of();
+  }
+
+  /** Returns a format that finds the fields of files by {@code mapping}, instead of by their names. */
+  default FileFormat withFieldIds(FieldIdMapping mapping) {
+    throw new UnsupportedOperationException("Only Parquet files have field ids");
   }
 
   /** Returns the independently readable parts of {@code file} that may match {@code filter}. */

@@ -317,8 +317,9 @@ public final class FileTableSource implements TableSource.Bounded {
       MemoryReservation memory,
       Optional<MalformedRecordHandler> handler) {
     List<FileSplit> splits = Messages.parseMessages(FileSplit.parser(), descriptors);
-    SplitReader storedRows =
-        format.openReader(
+    // All files of a scan have the field ids of one version of their table.
+    FileFormat readFormat = splits.isEmpty() ? format : DataFile.ofSplit(splits.getFirst()).adaptFormat(format);
+    SplitReader storedRows = readFormat.openReader(
             splits.stream().map(split -> createRead(split, columns, handler)).toList(), memory);
     Iterator<FileSplit> remainingSplits = splits.iterator();
     return new SplitReader() {
@@ -438,7 +439,7 @@ public final class FileTableSource implements TableSource.Bounded {
       FileSplit split = Messages.parseMessage(FileSplit.parser(), descriptor);
       DataFile file = DataFile.ofSplit(split);
       return PartitionPaths.canMatch(file.partitionValues(), filter)
-          && format.canMatch(
+          && file.adaptFormat(format).canMatch(
               file.object(), split.getStart(), split.getEnd(), adaptFilter(filter, file));
     };
   }
@@ -450,7 +451,7 @@ public final class FileTableSource implements TableSource.Bounded {
     DoubleStream.Builder fractions = DoubleStream.builder();
     for (DataFile file :
         column.type().isFloatingPoint() ? List.<DataFile>of() : sampledFiles.get()) {
-      for (ValueRange range : format.readValueRanges(file.object(), column)) {
+      for (ValueRange range : file.adaptFormat(format).readValueRanges(file.object(), column)) {
         if (range.bounds() instanceof LongColumn bounds) {
           double overlap =
               (double) Math.min(max, bounds.getLong(1))
@@ -473,7 +474,7 @@ public final class FileTableSource implements TableSource.Bounded {
     LongSummaryStatistics values = new LongSummaryStatistics();
     for (DataFile file : sampledFiles.get()) {
       for (ValueRange range :
-          format.readValueRanges(file.object(), file.columnMapping().renameColumn(column))) {
+          file.adaptFormat(format).readValueRanges(file.object(), file.columnMapping().renameColumn(column))) {
         if (range.bounds() instanceof LongColumn bounds) {
           values.accept(bounds.getLong(0));
           values.accept(bounds.getLong(1));
@@ -493,12 +494,12 @@ public final class FileTableSource implements TableSource.Bounded {
         && sampledFiles.get().stream()
             .allMatch(
                 file ->
-                    format.hasMostlyDistinctValues(
+                    file.adaptFormat(format).hasMostlyDistinctValues(
                         file.object(), file.columnMapping().renameColumn(column)));
   }
 
   private List<FileRange> listRanges(DataFile file, int[] columns, RangeFilter filter) {
-    return format.listRanges(
+    return file.adaptFormat(format).listRanges(
         file.object(), selectStoredColumns(columns, file), adaptFilter(filter, file));
   }
 

@@ -1,5 +1,6 @@
 package dev.keelson.formats.parquet;
 
+import dev.keelson.protocol.connector.FieldIdMapping;
 import com.google.common.collect.Lists;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.ErrorCode;
@@ -47,11 +48,13 @@ public final class ParquetFormat implements FileFormat {
   /** Is present if a user has declared the columns, so that their names may not be the files'. */
   private final Optional<DeclaredFields> declaredColumns;
 
-  private ParquetFormat(
+  private final Optional<FieldIdResolver> fieldIds;
+
+private ParquetFormat(
       ObjectStore store,
       CompressionCodec codec,
       ParquetWriteOptions writeOptions,
-      Optional<DeclaredFields> declaredColumns) {
+      Optional<DeclaredFields> declaredColumns, Optional<FieldIdResolver> fieldIds) { this.fieldIds = fieldIds;
     this.declaredColumns = declaredColumns;
     this.store = store;
     this.codec = codec;
@@ -64,17 +67,20 @@ public final class ParquetFormat implements FileFormat {
     return new ParquetFormat(
         store,
         CompressionCodec.valueOf(codec.toUpperCase(Locale.ROOT)),
-        ParquetWriteOptions.DEFAULT,
-        Optional.empty());
+        ParquetWriteOptions.DEFAULT, Optional.empty(), Optional.empty());
   }
 
   public ParquetFormat withWriteOptions(ParquetWriteOptions options) {
-    return new ParquetFormat(store, codec, options, declaredColumns);
+    return new ParquetFormat(store, codec, options, declaredColumns, fieldIds);
   }
 
   /** Refuses files that have one of {@code columns} only under a similar name or in an envelope. */
   public ParquetFormat withDeclaredColumns(List<Field> columns) {
-    return new ParquetFormat(store, codec, writeOptions, Optional.of(new DeclaredFields(columns)));
+    return new ParquetFormat(store, codec, writeOptions, Optional.of(new DeclaredFields(columns)), fieldIds); }
+
+  @Override
+  public ParquetFormat withFieldIds(FieldIdMapping mapping) {
+    return new ParquetFormat(store, codec, writeOptions, declaredColumns, Optional.of(new FieldIdResolver(mapping)));
   }
 
   @Override
@@ -86,7 +92,7 @@ public final class ParquetFormat implements FileFormat {
   public List<Field> inferColumns(List<ObjectMetadata> sampledFiles) {
     List<FileSchema> schemas =
         ParallelRequests.mapInParallel(
-            sampledFiles, file -> new FileSchema(file, ParquetFooter.readFooter(store, file)));
+            sampledFiles, file -> new FileSchema(file, readFooter(file)));
     // The placeholder type of a column with only NULLs counts only if no file has another.
     List<Field> columns =
         replaceTypes(
@@ -123,7 +129,7 @@ public final class ParquetFormat implements FileFormat {
   @Override
   public boolean lacksColumn(ObjectMetadata file, Field column) {
     try {
-      return ParquetFooter.readFooter(store, file)
+      return readFooter(file)
           .root()
           .findChild(column.name())
           .filter(node -> !ColumnShape.resolveShape(node, column.type()).hasRowWithoutFields())
@@ -161,7 +167,7 @@ public final class ParquetFormat implements FileFormat {
 
   @Override
   public List<FileRange> listRanges(ObjectMetadata file, List<Field> columns, RangeFilter filter) {
-    ParquetFooter footer = ParquetFooter.readFooter(store, file);
+    ParquetFooter footer = readFooter(file);
     columns.forEach(column -> validateColumn(footer, column));
     List<FileRange> ranges = new ArrayList<>();
     for (int index = 0; index < footer.rowGroups().size(); index++) {
@@ -184,7 +190,7 @@ public final class ParquetFormat implements FileFormat {
 
   @Override
   public boolean canMatch(ObjectMetadata file, long start, long end, RangeFilter filter) {
-    ParquetFooter footer = ParquetFooter.readFooter(store, file);
+    ParquetFooter footer = readFooter(file);
     return footer.findRowGroups(start, end).stream()
         .anyMatch(
             index -> filter.canMatch(column -> RowGroupStatistics.getRange(footer, index, column)));
@@ -193,9 +199,7 @@ public final class ParquetFormat implements FileFormat {
   @Override
   public SplitReader openReader(List<FileRead> reads, MemoryReservation memory) {
     return new ParquetScan(
-        store,
-        reads,
-        entry -> entry.columns().forEach(column -> validateColumn(entry.footer(), column)),
+        store, reads, this::readFooter, entry -> entry.columns().forEach(column -> validateColumn(entry.footer(), column)),
         memory);
   }
 
@@ -206,7 +210,7 @@ public final class ParquetFormat implements FileFormat {
 
   @Override
   public List<ValueRange> readValueRanges(ObjectMetadata file, Field column) {
-    ParquetFooter footer = ParquetFooter.readFooter(store, file);
+    ParquetFooter footer = readFooter(file);
     return IntStream.range(0, footer.rowGroups().size())
         .mapToObj(index -> RowGroupStatistics.getRange(footer, index, column))
         .toList();
@@ -215,13 +219,13 @@ public final class ParquetFormat implements FileFormat {
   @Override
   public boolean hasMostlyDistinctValues(ObjectMetadata file, Field column) {
     return RowGroupStatistics.hasMostlyDistinctValues(
-        ParquetFooter.readFooter(store, file), column);
+        readFooter(file), column);
   }
 
   @Override
   public Map<String, String> readDurationUnits(ObjectMetadata file, List<Field> columns) {
     Map<String, String> units = new HashMap<>();
-    ParquetFooter.readFooter(store, file)
+    readFooter(file)
         .durationUnits()
         .forEach(
             (path, unit) -> {
@@ -250,6 +254,11 @@ public final class ParquetFormat implements FileFormat {
   @Override
   public FormatWriter createWriter(List<Field> columns, ObjectUpload output) {
     return new ParquetWriter(columns, codec, writeOptions, output);
+  }
+
+  private ParquetFooter readFooter(ObjectMetadata file) {
+    ParquetFooter footer = ParquetFooter.readFooter(store, file);
+    return fieldIds.isEmpty() ? footer : fieldIds.get().renameFields(footer);
   }
 
   private void validateColumn(ParquetFooter footer, Field column) {

@@ -1,5 +1,6 @@
 package dev.keelson.formats.parquet;
 
+import java.util.function.Function;
 import dev.keelson.columnar.ArrayArena;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.ErrorCode;
@@ -81,12 +82,11 @@ final class ParquetScan implements SplitReader {
    */
   ParquetScan(
       ObjectStore store,
-      List<FileRead> reads,
-      Consumer<RowGroupSequence.Entry> validator,
+      List<FileRead> reads, Function<ObjectMetadata, ParquetFooter> footerReader, Consumer<RowGroupSequence.Entry> validator,
       MemoryReservation memory) {
     this.store = store;
     this.reads = reads;
-    this.sequence = new RowGroupSequence(store, reads);
+    this.sequence = new RowGroupSequence(footerReader, reads);
     this.validator = validator;
     this.memory = memory;
   }

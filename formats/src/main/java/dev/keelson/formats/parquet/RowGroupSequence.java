@@ -1,5 +1,6 @@
 package dev.keelson.formats.parquet;
 
+import java.util.function.Function;
 import com.google.common.collect.AbstractIterator;
 import dev.keelson.columnar.BackgroundThreads;
 import dev.keelson.columnar.Field;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class RowGroupSequence extends AbstractIterator<RowGroupSequence.Entry> {
   private static final int FOOTER_READ_AHEAD_COUNT = 8;
 
-  private final ObjectStore store;
+  private final Function<ObjectMetadata, ParquetFooter> footerReader;
   private final List<FileRead> reads;
   private final List<ObjectMetadata> files;
   private final Deque<Future<ParquetFooter>> footers = new ArrayDeque<>();
@@ -38,8 +39,8 @@ final class RowGroupSequence extends AbstractIterator<RowGroupSequence.Entry> {
     }
   }
 
-  RowGroupSequence(ObjectStore store, List<FileRead> reads) {
-    this.store = store;
+  RowGroupSequence(Function<ObjectMetadata, ParquetFooter> footerReader, List<FileRead> reads) {
+    this.footerReader = footerReader;
     this.reads = reads;
     files =
         IntStream.range(0, reads.size())
@@ -78,7 +79,7 @@ final class RowGroupSequence extends AbstractIterator<RowGroupSequence.Entry> {
     while (footers.size() < FOOTER_READ_AHEAD_COUNT && nextFileIndex < files.size()) {
       ObjectMetadata file = files.get(nextFileIndex++);
       FutureTask<ParquetFooter> footer =
-          new FutureTask<>(() -> ParquetFooter.readFooter(store, file));
+          new FutureTask<>(() -> footerReader.apply(file));
       footers.add(footer);
       if (ObjectUris.isFileUri(file.uri())) {
         footer.run();

@@ -1,9 +1,9 @@
 package dev.keelson.planner.write;
 
+import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.keelson.storage.ObjectUris;
 import dev.keelson.testservices.DeltaRs;
@@ -106,6 +106,36 @@ class DeltaFeatureTest {
         .hasSize(12)
         .anyMatch(row -> row.matches("5,[^,]+,MERGE,.*"));
     assertThat(runSpark("DESCRIBE HISTORY $t")).hasSize(12);
+  }
+
+  /** A table that was converted from another format has files with other names than its log. */
+  @Test
+  void readsColumnsByFieldIdWhateverTheirStoredNames() throws IOException {
+    runSpark(
+        """
+        CREATE TABLE $t USING delta TBLPROPERTIES (delta.columnMapping.mode = 'id')
+        AS SELECT id AS a, id + 100 AS b, id + 200 AS c, ARRAY(NAMED_STRUCT('x', id, 'y', -id)) AS nested FROM RANGE(1, 3, 1, 1)""");
+    Path commit = tableDirectory.resolve("_delta_log/00000000000000000000.json");
+    Files.writeString(commit, Files.readString(commit).replace("col-", "other-"));
+    // Each file of the log has a checksum, which the edit invalidates.
+    try (Stream<Path> files = Files.list(commit.getParent())) {
+      for (Path checksum : files.filter(file -> file.toString().endsWith(".crc")).toList()) {
+Files.delete(checksum);
+}
+    }
+    // Spark has cached the log of the former path.
+tableDirectory = Files.move(tableDirectory, tableDirectory.resolveSibling("edited"));
+    runSpark("ALTER TABLE $t DROP COLUMN a");
+    runSpark("ALTER TABLE $t RENAME COLUMN b TO a");
+    runSpark("ALTER TABLE $t ADD COLUMN b BIGINT");
+    runSpark("ALTER TABLE $t RENAME COLUMN nested.element.y TO z");
+    runSpark("INSERT INTO $t VALUES (103, 203, ARRAY(NAMED_STRUCT('x', 3, 'z', -3)), 7)");
+    String table = TABLE.replace("'path' = 't'", "'path' = 'edited'");
+
+    assertThat(tables.readRows(table + "SELECT a, b, c, nested[1].z FROM t"))
+        .containsExactlyInAnyOrderElementsOf(runSpark("SELECT a, b, c, nested[0].z FROM $t"))
+        .containsExactlyInAnyOrder("101,null,201,-1", "102,null,202,-2", "103,7,203,-3");
+    assertThat(tables.readRows(table + "SELECT c FROM t WHERE a = 102")).containsExactly("202");
   }
 
   @Test

@@ -54,7 +54,11 @@ public record DeltaMetadata(JsonNode action, JsonNode schema) {
     return !getColumnMappingMode().equals("none");
   }
 
-  String getColumnMappingMode() {
+  boolean mapsColumnsById() {
+return getColumnMappingMode().equals("id");
+}
+
+String getColumnMappingMode() {
     return getProperty(COLUMN_MAPPING_MODE).orElse("none").toLowerCase(Locale.ROOT);
   }
 

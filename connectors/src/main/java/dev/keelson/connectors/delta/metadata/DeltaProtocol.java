@@ -69,7 +69,7 @@ delta\\.(universalFormat\\.enabledFormats=.+
     List<String> features = new ArrayList<>(DeltaJson.getStrings(protocol.path("readerFeatures")));
     features.removeAll(READER_FEATURES);
     String mappingMode = snapshot.getTableMetadata().getColumnMappingMode();
-    if (!Set.of("none", "name").contains(mappingMode)) {
+    if (!Set.of("none", "name", "id").contains(mappingMode)) {
       features.add("columnMapping mode " + mappingMode);
     }
     if (protocol.path("minReaderVersion").asInt() > READER_FEATURES_VERSION) {
@@ -94,7 +94,10 @@ delta\\.(universalFormat\\.enabledFormats=.+
     if (version > WRITER_FEATURES_VERSION) {
       features.add("minWriterVersion " + version);
     }
-    // Engines disagree on which names the files of such a table have.
+    if (snapshot.getTableMetadata().mapsColumnsById()) {
+features.add("columnMapping mode id");
+}
+// Engines disagree on which names the files of such a table have.
     if (snapshot.getTableMetadata().mapsColumns() && !declaredFeatures.contains(COLUMN_MAPPING)) {
       features.add("columnMapping without its protocol version");
     }

@@ -1,5 +1,7 @@
 package dev.keelson.connectors.delta.metadata;
 
+import java.util.ArrayList;
+import dev.keelson.protocol.connector.FieldIdMapping;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -23,7 +25,9 @@ public final class DeltaSchema {
   /** The key of a field's metadata that has its stored name under column mapping. */
   public static final String PHYSICAL_NAME = "delta.columnMapping.physicalName";
 
-  private static final Pattern DECIMAL = Pattern.compile("decimal\\((\\d{1,2}), ?(\\d{1,2})\\)");
+  public static final String FIELD_ID = "delta.columnMapping.id";
+
+private static final Pattern DECIMAL = Pattern.compile("decimal\\((\\d{1,2}), ?(\\d{1,2})\\)");
   private static final BiMap<String, DataType> PRIMITIVE_TYPES =
       ImmutableBiMap.<String, DataType>builder()
           .put("boolean", DataType.BOOLEAN)
@@ -65,7 +69,7 @@ public final class DeltaSchema {
   public static List<Field> decodeStoredColumns(JsonNode struct) {
     return decodeFields(
         struct,
-        field -> field.path("metadata").path(PHYSICAL_NAME).asText(field.path("name").asText()));
+        DeltaSchema::getStoredName);
   }
 
   /** Spark stores no values for a column of only NULL literals, and omits it from reads. */
@@ -75,6 +79,36 @@ public final class DeltaSchema {
         .valueStream()
         .filter(field -> !field.path("type").asText().equals("void"))
         .toList();
+  }
+
+  /** Returns the fields of {@code type} at all depths. */
+  public static List<ObjectNode> listFields(JsonNode type) {
+    List<ObjectNode> fields = new ArrayList<>();
+    for (JsonNode field : type.path("fields")) {
+      fields.add((ObjectNode) field);
+      fields.addAll(listFields(field.path("type")));
+    }
+    for (String child : List.of("elementType", "keyType", "valueType")) {
+      type.optional(child).ifPresent(childType -> fields.addAll(listFields(childType)));
+    }
+    return fields;
+  }
+
+  /** Returns the stored names of the fields of {@code struct}, at all depths, by their ids. */
+  static FieldIdMapping decodeFieldIds(JsonNode struct) {
+    FieldIdMapping.Builder mapping = FieldIdMapping.newBuilder();
+    for (JsonNode field : listFields(struct)) {
+      if (!field.path("metadata").path(FIELD_ID).canConvertToInt()) {
+        throw new KeelsonException(ErrorCode.MALFORMED_INPUT,
+            "The Delta field %s has no %s, which column mapping by id requires".formatted(field.path("name"), FIELD_ID));
+      }
+      mapping.addEntriesBuilder().setId(field.path("metadata").path(FIELD_ID).asInt()).setName(getStoredName(field));
+    }
+    return mapping.build();
+  }
+
+  public static String getStoredName(JsonNode field) {
+    return field.path("metadata").path(PHYSICAL_NAME).asText(field.path("name").asText());
   }
 
   private static List<Field> decodeFields(JsonNode struct, Function<JsonNode, String> getName) {

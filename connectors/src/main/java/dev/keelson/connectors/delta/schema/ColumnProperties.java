@@ -1,15 +1,17 @@
 package dev.keelson.connectors.delta.schema;
 
+import dev.keelson.connectors.delta.metadata.DeltaMetadata;
+import dev.keelson.connectors.delta.metadata.DeltaSchema;
+import dev.keelson.connectors.table.format.ColumnId;
+import dev.keelson.connectors.table.format.TableColumn;
+import dev.keelson.connectors.table.format.TableSchema;
+import dev.keelson.connectors.table.format.TableTarget;
+import java.util.ArrayList;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
-import dev.keelson.connectors.delta.metadata.DeltaMetadata;
-import dev.keelson.connectors.delta.metadata.DeltaSchema;
-import dev.keelson.connectors.table.format.TableColumn;
-import dev.keelson.connectors.table.format.TableSchema;
-import dev.keelson.connectors.table.format.TableTarget;
 import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.FieldDescriptor;
 import dev.keelson.protocol.plan.TableDefinition;
@@ -41,7 +43,7 @@ public final class ColumnProperties {
       }
       // The commit may keep files that were appended concurrently.
       if (storedField != null && stored.mapsColumns() && hasSameType(storedField, field)) {
-        ColumnIds.copyMapping(storedField, (ObjectNode) field);
+        DeltaColumnIds.copyMapping(storedField, (ObjectNode) field);
       }
     }
     return schema;
@@ -64,18 +66,18 @@ public final class ColumnProperties {
   }
 
   public static TableSchema decodeSchema(DeltaMetadata metadata) {
-    List<TableColumn> columns =
-        DeltaSchema.listColumnFields(metadata.schema()).stream()
-            .map(
-                field ->
-                    new TableColumn(
-                        new Field(field.path("name").asText(), DeltaSchema.decodeFieldType(field)),
-                        field.path("nullable").asBoolean(true),
-                        getMaxLength(field.path("metadata")),
-                        DeltaSchema.hasNestedNotNull(field)))
-            .toList();
-    return new TableSchema(columns, metadata.getPartitionColumnNames());
+    List<JsonNode> nodes = DeltaSchema.listColumnFields(metadata.schema());
+    List<Field> fields = metadata.getColumns();
+    List<Field> storedFields = metadata.mapsColumns() ? DeltaSchema.decodeStoredColumns(metadata.schema()) : fields;
+    List<TableColumn> columns = new ArrayList<>();
+    for (int index = 0; index < nodes.size(); index++) {
+      JsonNode node = nodes.get(index);
+      columns.add(new TableColumn(ColumnId.ofStoredNames(storedFields.get(index)), fields.get(index),
+          node.path("nullable").asBoolean(true), getMaxLength(node.path("metadata")), DeltaSchema.hasNestedNotNull(node)));
+    }
+    return new TableSchema(List.copyOf(columns), metadata.getPartitionColumnNames());
   }
+
 
   /** Refuses to write a column with a constraint inside a ROW, ARRAY or MAP: none is checked. */
   public static void checkNestedConstraints(JsonNode schema, TableTarget target) {

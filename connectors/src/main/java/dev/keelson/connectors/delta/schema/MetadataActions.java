@@ -1,9 +1,5 @@
 package dev.keelson.connectors.delta.schema;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ArrayNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.google.common.primitives.Longs;
 import dev.keelson.connectors.delta.metadata.DeltaJson;
 import dev.keelson.connectors.delta.metadata.DeltaMetadata;
 import dev.keelson.connectors.delta.metadata.DeltaProtocol;
@@ -12,6 +8,10 @@ import dev.keelson.connectors.delta.metadata.DeltaSchema;
 import dev.keelson.connectors.delta.metadata.DeltaSnapshot;
 import dev.keelson.connectors.table.format.TableTarget;
 import dev.keelson.connectors.table.metadata.LayoutResolver;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.primitives.Longs;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -45,7 +45,7 @@ public final class MetadataActions {
           target.getTableUri(), "replace the columns of", List.of("clustering"));
     }
     if (stored.mapsColumns()) {
-      ColumnIds.mapNewFields(schema, configuration);
+      DeltaColumnIds.mapNewFields(schema, configuration);
     }
     if (!target.definition().getKeepsColumnProperties()) {
       configuration
@@ -79,9 +79,9 @@ public final class MetadataActions {
           .getProperty(key)
           .ifPresentOrElse(value -> configuration.put(key, value), () -> configuration.remove(key));
     }
-    long maxId = current.getProperty(ColumnIds.MAX_ID_PROPERTY).map(Longs::tryParse).orElse(0L);
-    if (maxId > configuration.path(ColumnIds.MAX_ID_PROPERTY).asLong()) {
-      configuration.put(ColumnIds.MAX_ID_PROPERTY, Long.toString(maxId));
+    long maxId = current.getProperty(DeltaColumnIds.MAX_ID_PROPERTY).map(Longs::tryParse).orElse(0L);
+    if (maxId > configuration.path(DeltaColumnIds.MAX_ID_PROPERTY).asLong()) {
+      configuration.put(DeltaColumnIds.MAX_ID_PROPERTY, Long.toString(maxId));
     }
     JsonNode schema = restored.schema().deepCopy();
     for (JsonNode field : schema.path("fields")) {
@@ -89,7 +89,7 @@ public final class MetadataActions {
           .schema()
           .path("fields")
           .valueStream()
-          .filter(other -> getStoredName(other).equalsIgnoreCase(getStoredName(field)))
+          .filter(other -> DeltaSchema.getStoredName(other).equalsIgnoreCase(DeltaSchema.getStoredName(field)))
           .forEach(other -> keepHighWaterMark(other.path("metadata"), field.path("metadata")));
     }
     return schema.equals(restored.schema())
@@ -97,12 +97,7 @@ public final class MetadataActions {
         : DeltaMetadata.createMetadata(metadata, schema);
   }
 
-  private static String getStoredName(JsonNode field) {
-    return field
-        .path("metadata")
-        .path(DeltaSchema.PHYSICAL_NAME)
-        .asText(field.path("name").asText());
-  }
+
 
   /** An identity column must not issue the values of the later versions again. */
   private static void keepHighWaterMark(JsonNode currentProperties, JsonNode restoredProperties) {

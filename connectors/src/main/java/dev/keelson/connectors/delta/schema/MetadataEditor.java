@@ -1,13 +1,13 @@
 package dev.keelson.connectors.delta.schema;
 
+import dev.keelson.connectors.delta.metadata.DeltaMetadata;
+import dev.keelson.connectors.delta.metadata.DeltaSchema;
+import dev.keelson.connectors.delta.metadata.DeltaSnapshot;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Lists;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
-import dev.keelson.connectors.delta.metadata.DeltaMetadata;
-import dev.keelson.connectors.delta.metadata.DeltaSchema;
-import dev.keelson.connectors.delta.metadata.DeltaSnapshot;
 import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.TableCommand;
 import dev.keelson.protocol.plan.TableDefinition;
@@ -34,8 +34,8 @@ public final class MetadataEditor {
     configuration = action.withObjectProperty("configuration");
     edited = new DeltaMetadata(action, schema);
     if (edited.mapsColumns()) {
-      ColumnIds.completeStoredNames(schema);
-      ColumnIds.mapNewFields(schema, configuration);
+      DeltaColumnIds.completeStoredNames(schema);
+      DeltaColumnIds.mapNewFields(schema, configuration);
     }
   }
 
@@ -81,7 +81,7 @@ public final class MetadataEditor {
           "column mapping cannot be turned off, because the files have the mapped names");
     }
     if (!mappedColumns && edited.mapsColumns()) {
-      ColumnIds.mapStoredFields(schema, configuration);
+      DeltaColumnIds.mapStoredFields(schema, configuration);
     }
   }
 
@@ -106,7 +106,7 @@ public final class MetadataEditor {
     ColumnProperties.addDeclaredProperties(declaration.build(), field);
     schema.withArrayProperty("fields").add(field);
     if (edited.mapsColumns()) {
-      ColumnIds.mapNewFields(schema, configuration);
+      DeltaColumnIds.mapNewFields(schema, configuration);
     }
   }
 

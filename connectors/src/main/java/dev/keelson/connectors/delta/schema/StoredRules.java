@@ -1,13 +1,14 @@
 package dev.keelson.connectors.delta.schema;
 
+import dev.keelson.connectors.delta.metadata.DeltaJson;
+import dev.keelson.connectors.delta.metadata.DeltaMetadata;
+import dev.keelson.connectors.delta.metadata.DeltaProtocol;
+import dev.keelson.connectors.delta.metadata.DeltaSchema;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
-import dev.keelson.connectors.delta.metadata.DeltaJson;
-import dev.keelson.connectors.delta.metadata.DeltaMetadata;
-import dev.keelson.connectors.delta.metadata.DeltaProtocol;
 import dev.keelson.formats.IntegerTypes;
 import dev.keelson.protocol.plan.RowCheck;
 import dev.keelson.protocol.plan.TableDefinition;
@@ -56,7 +57,7 @@ public final class StoredRules {
                         "CHECK constraint " + key.substring(CONSTRAINT_PREFIX.length()),
                         "",
                         expression)));
-    ColumnIds.listFields(metadata.schema()).forEach(this::addFieldRules);
+    DeltaSchema.listFields(metadata.schema()).forEach(this::addFieldRules);
   }
 
   static boolean isConstraintKey(String key) {

@@ -20,7 +20,7 @@ public final class WriteFormats {
       DeltaSnapshot snapshot, DeltaMetadata metadata, FileActionCodec codec) {
     Map<String, Integer> fieldIds = new TreeMap<>();
     if (metadata.mapsColumns()) {
-      ColumnIds.collectIds(metadata.schema(), "", fieldIds);
+      DeltaColumnIds.collectIds(metadata.schema(), "", fieldIds);
     }
     return TableWriteFormat.newBuilder()
         .putAllStoredNames(codec.getColumnMapping().storedNamesByPath())

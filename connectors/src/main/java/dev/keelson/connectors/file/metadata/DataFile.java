@@ -1,5 +1,7 @@
 package dev.keelson.connectors.file.metadata;
 
+import dev.keelson.formats.FileFormat;
+import dev.keelson.protocol.connector.FieldIdMapping;
 import dev.keelson.formats.FileRange;
 import dev.keelson.protocol.connector.DeletionVector;
 import dev.keelson.protocol.connector.FileSplit;
@@ -14,9 +16,9 @@ public record DataFile(
     ObjectMetadata object,
     List<PartitionValue> partitionValues,
     Optional<DeletionVector> deletionVector,
-    ColumnMapping columnMapping) {
+    ColumnMapping columnMapping, Optional<FieldIdMapping> fieldIds) {
   public DataFile(ObjectMetadata object, List<PartitionValue> partitionValues) {
-    this(object, partitionValues, Optional.empty(), ColumnMapping.NONE);
+    this(object, partitionValues, Optional.empty(), ColumnMapping.NONE, Optional.empty());
   }
 
   public static DataFile ofSplit(FileSplit split) {
@@ -24,7 +26,11 @@ public record DataFile(
         new ObjectMetadata(split.getUri(), split.getLength(), split.getVersion()),
         split.getPartitionValuesList(),
         split.hasDeletionVector() ? Optional.of(split.getDeletionVector()) : Optional.empty(),
-        new ColumnMapping(split.getStoredNamesMap()));
+        new ColumnMapping(split.getStoredNamesMap()), split.hasFieldIds() ? Optional.of(split.getFieldIds()) : Optional.empty()); }
+
+  /** Returns {@code format} as it must read this file. */
+  public FileFormat adaptFormat(FileFormat format) {
+    return fieldIds.map(format::withFieldIds).orElse(format);
   }
 
   /** Returns {@code template} with the fields that describe this file. */
@@ -37,7 +43,7 @@ public record DataFile(
             .addAllPartitionValues(partitionValues)
             .putAllStoredNames(columnMapping.storedNamesByPath());
 
-    deletionVector.ifPresent(split::setDeletionVector);
+    deletionVector.ifPresent(split::setDeletionVector); fieldIds.ifPresent(split::setFieldIds);
     return split;
   }
 

@@ -12,7 +12,7 @@ import java.util.List;
  * files and filters have that version's names of the columns. Thread-safe.
  */
 public interface FileCodec {
-  ColumnMapping getColumnMapping();
+  
 
   /** Returns the values of the columns that the partition of {@code file} determines. */
   List<PartitionValue> getPartitionValues(TableFile file);

@@ -9,7 +9,7 @@ import dev.keelson.columnar.Field;
  * @param hasNestedNotNull whether a field, an element or a map value must not be NULL
  */
 public record TableColumn(
-    Field field, boolean isNullable, int maxLength, boolean hasNestedNotNull) {
+    ColumnId id, Field field, boolean isNullable, int maxLength, boolean hasNestedNotNull) {
   public String getName() {
     return field.name();
   }

@@ -49,7 +49,10 @@ public record RowIdSource(ObjectStore store, TableSource.Bounded files)
     if (split.hasDeletionVector()) {
       file.setDeletionVector(split.getDeletionVector());
     }
-    return file.build().toByteArray();
+    if (split.hasFieldIds()) {
+file.setFieldIds(split.getFieldIds());
+}
+return file.build().toByteArray();
   }
 
   public static FileSplit decodeFile(ByteString value) {

@@ -1,13 +1,5 @@
 package dev.keelson.connectors.table.stream;
 
-import static java.util.Objects.requireNonNull;
-
-import com.google.common.base.Preconditions;
-import com.google.common.collect.Lists;
-import com.google.common.hash.HashCode;
-import com.google.protobuf.ByteString;
-import dev.keelson.columnar.Field;
-import dev.keelson.connectors.file.metadata.ColumnMapping;
 import dev.keelson.connectors.table.format.CommitSummary;
 import dev.keelson.connectors.table.format.FileCodec;
 import dev.keelson.connectors.table.format.LogCommit;
@@ -16,6 +8,13 @@ import dev.keelson.connectors.table.format.TableLog;
 import dev.keelson.connectors.table.format.TableMetadata;
 import dev.keelson.connectors.table.format.TableSnapshot;
 import dev.keelson.connectors.table.read.TableFileReader;
+import static java.util.Objects.requireNonNull;
+import com.google.common.base.Preconditions;
+import com.google.common.collect.Lists;
+import com.google.common.hash.HashCode;
+import com.google.protobuf.ByteString;
+import dev.keelson.columnar.Field;
+import dev.keelson.connectors.file.metadata.ColumnMapping;
 import dev.keelson.connectors.table.stream.FileChanges.FileChange;
 import dev.keelson.connectors.table.stream.FileChanges.SignedFile;
 import dev.keelson.protocol.connector.FileSplit;
@@ -298,11 +297,11 @@ final class TableStreamReader extends VersionedReader {
 
   /**
    * A deletion must have the values that the row had when it was inserted. The job selects the
-   * fields of a column by name, so each name must keep its stored field too.
+   * fields of a column by name, so each name must keep its id too.
    */
   private void checkColumn(Field column, TableSnapshot next) {
-    if (!listStoredFields(next.getMetadata(), column)
-        .containsAll(listStoredFields(getListedVersion().metadata, column))) {
+    if (!FieldIdentity.selectFields(column, next.getSchema())
+        .containsAll(FieldIdentity.selectFields(column, getListedVersion().metadata.getSchema()))) {
       throw table.createDiscontinuityError(
           "version %d drops, renames or retypes column %s%s"
               .formatted(
@@ -312,13 +311,7 @@ final class TableStreamReader extends VersionedReader {
     }
   }
 
-  /** Returns the parts of the job's {@code column} that {@code version} has. */
-  private Set<StoredField> listStoredFields(TableMetadata version, Field column) {
-    List<Field> tableColumns = version.getSchema().getFields();
-    ColumnMapping mapping = version.getCodec().getColumnMapping();
-    return StoredField.selectFields(
-        column, tableColumns, Lists.transform(tableColumns, mapping::renameColumn));
-  }
+
 
   private TableSnapshot loadSnapshot(TableLog log, long version) {
     TableSnapshot snapshot =

@@ -1,5 +1,8 @@
 package dev.keelson.connectors.table.stream;
 
+import dev.keelson.connectors.table.format.ColumnId;
+import dev.keelson.connectors.table.format.TableColumn;
+import dev.keelson.connectors.table.format.TableSchema;
 import com.google.common.collect.Lists;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.Field;
@@ -9,31 +12,28 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
-/**
- * How one version of a table stores a column or a nested field that a job reads.
+  /**
+ * Which column or nested field of one version of a table a job reads under a name.
  *
  * @param path the job's names of the column and of the fields that lead to this one
  * @param type has no fields
  */
-record StoredField(String path, String storedName, DataType type) {
-  /**
-   * Returns the parts of {@code column} that {@code tableColumns} have. {@code storedColumns}
-   * differ from those only in names.
-   */
-  static Set<StoredField> selectFields(
-      Field column, List<Field> tableColumns, List<Field> storedColumns) {
-    Set<StoredField> result = new HashSet<>();
-    addFields("", true, List.of(column), tableColumns, storedColumns, result);
+record FieldIdentity(String path, String id, DataType type) {
+/** Returns the parts of the job's {@code column} that {@code schema} has. */
+  static Set<FieldIdentity> selectFields(Field column, TableSchema schema) {
+    Set<FieldIdentity> result = new HashSet<>();
+    addFields("", true, List.of(column), schema.getFields(), Lists.transform(schema.columns(), TableColumn::id), result);
     return result;
   }
+
 
   private static void addFields(
       String parentPath,
       boolean isMatchedByName,
       List<Field> readFields,
       List<Field> tableFields,
-      List<Field> storedFields,
-      Set<StoredField> result) {
+      List<ColumnId> ids,
+      Set<FieldIdentity> result) {
     List<String> tableNames = Lists.transform(tableFields, Field::name);
     for (int index = 0; index < readFields.size(); index++) {
       Field field = readFields.get(index);
@@ -44,18 +44,18 @@ record StoredField(String path, String storedName, DataType type) {
       }
       String path = parentPath + '\0' + field.name();
       DataType type = tableFields.get(tableIndex).type();
-      Field stored = storedFields.get(tableIndex);
+      ColumnId id = ids.get(tableIndex);
       result.add(
-          new StoredField(
+          new FieldIdentity(
               path,
-              stored.name(),
+              id.value(),
               new DataType(type.kind(), type.precision(), type.scale(), List.of())));
       addFields(
           path,
           type.kind() == TypeKind.ROW,
           field.type().fields(),
           type.fields(),
-          stored.type().fields(),
+          id.children(),
           result);
     }
   }

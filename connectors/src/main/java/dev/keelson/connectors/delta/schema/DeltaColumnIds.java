@@ -1,11 +1,10 @@
 package dev.keelson.connectors.delta.schema;
 
+import dev.keelson.connectors.delta.metadata.DeltaSchema;
 import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Streams;
-import dev.keelson.connectors.delta.metadata.DeltaSchema;
 import dev.keelson.formats.parquet.ParquetWriteOptions;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,15 +12,15 @@ import java.util.Map;
 import java.util.UUID;
 
 /** The ids and stored names that column mapping gives the fields of a schema. */
-final class ColumnIds {
+final class DeltaColumnIds {
   static final String MAX_ID_PROPERTY = "delta.columnMapping.maxColumnId";
-  private static final String ID = "delta.columnMapping.id";
+  
 
-  private ColumnIds() {}
+  private DeltaColumnIds() {}
 
   /** Maps the fields of a table that has files, which store each under its present name. */
   static void mapStoredFields(JsonNode schema, ObjectNode configuration) {
-    for (ObjectNode field : listFields(schema)) {
+    for (ObjectNode field : DeltaSchema.listFields(schema)) {
       field
           .withObjectProperty("metadata")
           .put(DeltaSchema.PHYSICAL_NAME, field.path("name").asText());
@@ -35,18 +34,18 @@ final class ColumnIds {
    */
   static void mapNewFields(JsonNode schema, ObjectNode configuration) {
     long maxId = configuration.path(MAX_ID_PROPERTY).asLong();
-    for (ObjectNode field : listFields(schema)) {
-      maxId = Math.max(maxId, field.path("metadata").path(ID).asLong());
+    for (ObjectNode field : DeltaSchema.listFields(schema)) {
+      maxId = Math.max(maxId, field.path("metadata").path(DeltaSchema.FIELD_ID).asLong());
     }
-    for (ObjectNode field : listFields(schema)) {
+    for (ObjectNode field : DeltaSchema.listFields(schema)) {
       ObjectNode metadata = field.withObjectProperty("metadata");
-      if (!metadata.has(ID)) {
-        metadata.put(ID, ++maxId);
+      if (!metadata.has(DeltaSchema.FIELD_ID)) {
+        metadata.put(DeltaSchema.FIELD_ID, ++maxId);
       }
       if (!metadata.has(DeltaSchema.PHYSICAL_NAME)) {
         metadata.put(
             DeltaSchema.PHYSICAL_NAME,
-            "col-" + UUID.nameUUIDFromBytes(metadata.path(ID).asText().getBytes(UTF_8)));
+            "col-" + UUID.nameUUIDFromBytes(metadata.path(DeltaSchema.FIELD_ID).asText().getBytes(UTF_8)));
       }
     }
     configuration.put(MAX_ID_PROPERTY, Long.toString(maxId));
@@ -57,7 +56,7 @@ final class ColumnIds {
    * under its own.
    */
   static void completeStoredNames(JsonNode schema) {
-    for (ObjectNode field : listFields(schema)) {
+    for (ObjectNode field : DeltaSchema.listFields(schema)) {
       field
           .withObjectProperty("metadata")
           .putIfAbsent(DeltaSchema.PHYSICAL_NAME, field.path("name"));
@@ -68,13 +67,13 @@ final class ColumnIds {
   static void copyMapping(JsonNode storedField, ObjectNode field) {
     copyFieldMapping(storedField, field);
     Streams.forEachPair(
-        listFields(storedField.path("type")).stream(),
-        listFields(field.path("type")).stream(),
-        ColumnIds::copyFieldMapping);
+        DeltaSchema.listFields(storedField.path("type")).stream(),
+        DeltaSchema.listFields(field.path("type")).stream(),
+        DeltaColumnIds::copyFieldMapping);
   }
 
   private static void copyFieldMapping(JsonNode source, ObjectNode destination) {
-    for (String key : List.of(ID, DeltaSchema.PHYSICAL_NAME)) {
+    for (String key : List.of(DeltaSchema.FIELD_ID, DeltaSchema.PHYSICAL_NAME)) {
       source
           .path("metadata")
           .optional(key)
@@ -89,7 +88,7 @@ final class ColumnIds {
       String fieldPath =
           ParquetWriteOptions.appendName(
               path, metadata.path(DeltaSchema.PHYSICAL_NAME).asText(field.path("name").asText()));
-      metadata.optional(ID).ifPresent(id -> idsByPath.put(fieldPath, id.asInt()));
+      metadata.optional(DeltaSchema.FIELD_ID).ifPresent(id -> idsByPath.put(fieldPath, id.asInt()));
       collectIds(field.path("type"), fieldPath, idsByPath);
     }
     for (String child : List.of("element", "key", "value")) {
@@ -100,16 +99,5 @@ final class ColumnIds {
     }
   }
 
-  /** Returns the fields of {@code type} at all depths. */
-  static List<ObjectNode> listFields(JsonNode type) {
-    List<ObjectNode> fields = new ArrayList<>();
-    for (JsonNode field : type.path("fields")) {
-      fields.add((ObjectNode) field);
-      fields.addAll(listFields(field.path("type")));
-    }
-    for (String child : List.of("elementType", "keyType", "valueType")) {
-      type.optional(child).ifPresent(childType -> fields.addAll(listFields(childType)));
-    }
-    return fields;
-  }
+
 }
