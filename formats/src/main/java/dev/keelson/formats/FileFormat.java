@@ -1,8 +1,8 @@
 package dev.keelson.formats;
 
-import dev.keelson.protocol.connector.FieldIdMapping;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.MemoryReservation;
+import dev.keelson.protocol.connector.FieldIdMapping;
 import dev.keelson.spi.read.SplitReader;
 import dev.keelson.storage.ObjectMetadata;
 import dev.keelson.storage.ObjectUpload;
@@ -35,7 +35,9 @@ public interface FileFormat {
     return Map.of();
   }
 
-  /** Returns a format that finds the fields of files by {@code mapping}, instead of by their names. */
+  /**
+   * Returns a format that finds the fields of files by {@code mapping}, instead of by their names.
+   */
   default FileFormat withFieldIds(FieldIdMapping mapping) {
     throw new UnsupportedOperationException("Only Parquet files have field ids");
   }

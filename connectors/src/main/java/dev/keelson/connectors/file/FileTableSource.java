@@ -318,8 +318,10 @@ public final class FileTableSource implements TableSource.Bounded {
       Optional<MalformedRecordHandler> handler) {
     List<FileSplit> splits = Messages.parseMessages(FileSplit.parser(), descriptors);
     // All files of a scan have the field ids of one version of their table.
-    FileFormat readFormat = splits.isEmpty() ? format : DataFile.ofSplit(splits.getFirst()).adaptFormat(format);
-    SplitReader storedRows = readFormat.openReader(
+    FileFormat readFormat =
+        splits.isEmpty() ? format : DataFile.ofSplit(splits.getFirst()).adaptFormat(format);
+    SplitReader storedRows =
+        readFormat.openReader(
             splits.stream().map(split -> createRead(split, columns, handler)).toList(), memory);
     Iterator<FileSplit> remainingSplits = splits.iterator();
     return new SplitReader() {
@@ -439,8 +441,8 @@ public final class FileTableSource implements TableSource.Bounded {
       FileSplit split = Messages.parseMessage(FileSplit.parser(), descriptor);
       DataFile file = DataFile.ofSplit(split);
       return PartitionPaths.canMatch(file.partitionValues(), filter)
-          && file.adaptFormat(format).canMatch(
-              file.object(), split.getStart(), split.getEnd(), adaptFilter(filter, file));
+          && file.adaptFormat(format)
+              .canMatch(file.object(), split.getStart(), split.getEnd(), adaptFilter(filter, file));
     };
   }
 
@@ -474,7 +476,8 @@ public final class FileTableSource implements TableSource.Bounded {
     LongSummaryStatistics values = new LongSummaryStatistics();
     for (DataFile file : sampledFiles.get()) {
       for (ValueRange range :
-          file.adaptFormat(format).readValueRanges(file.object(), file.columnMapping().renameColumn(column))) {
+          file.adaptFormat(format)
+              .readValueRanges(file.object(), file.columnMapping().renameColumn(column))) {
         if (range.bounds() instanceof LongColumn bounds) {
           values.accept(bounds.getLong(0));
           values.accept(bounds.getLong(1));
@@ -494,13 +497,14 @@ public final class FileTableSource implements TableSource.Bounded {
         && sampledFiles.get().stream()
             .allMatch(
                 file ->
-                    file.adaptFormat(format).hasMostlyDistinctValues(
-                        file.object(), file.columnMapping().renameColumn(column)));
+                    file.adaptFormat(format)
+                        .hasMostlyDistinctValues(
+                            file.object(), file.columnMapping().renameColumn(column)));
   }
 
   private List<FileRange> listRanges(DataFile file, int[] columns, RangeFilter filter) {
-    return file.adaptFormat(format).listRanges(
-        file.object(), selectStoredColumns(columns, file), adaptFilter(filter, file));
+    return file.adaptFormat(format)
+        .listRanges(file.object(), selectStoredColumns(columns, file), adaptFilter(filter, file));
   }
 
   private static RangeFilter adaptFilter(RangeFilter filter, DataFile file) {

@@ -2,11 +2,11 @@ package dev.keelson.formats.parquet;
 
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.protocol.connector.FieldIdMapping;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import dev.keelson.protocol.connector.FieldIdMapping;
 import org.apache.parquet.format.LogicalType;
 import org.apache.parquet.format.SchemaElement;
 
@@ -24,12 +24,23 @@ final class FieldIdResolver {
   ParquetFooter renameFields(ParquetFooter footer) {
     SchemaNode root = footer.root();
     if (root.children().stream().noneMatch(child -> child.element().isSetField_id())) {
-      throw ParquetFooter.addLocation(footer.file(), "the columns",
-          new KeelsonException(ErrorCode.SCHEMA_MISMATCH, "they have no field ids, by which the table identifies them"));
+      throw ParquetFooter.addLocation(
+          footer.file(),
+          "the columns",
+          new KeelsonException(
+              ErrorCode.SCHEMA_MISMATCH,
+              "they have no field ids, by which the table identifies them"));
     }
     List<SchemaElement> elements = new ArrayList<>();
     addElements(root, root.getName(), elements);
-    return new ParquetFooter(footer.file(), footer.rowGroups(), footer.midpoints(), SchemaNode.parseSchema(elements), footer.writer(), Map.of(), footer.byteCount());
+    return new ParquetFooter(
+        footer.file(),
+        footer.rowGroups(),
+        footer.midpoints(),
+        SchemaNode.parseSchema(elements),
+        footer.writer(),
+        Map.of(),
+        footer.byteCount());
   }
 
   private void addElements(SchemaNode node, String name, List<SchemaElement> elements) {
@@ -37,7 +48,8 @@ final class FieldIdResolver {
     LogicalType logical = LogicalTypes.resolveLogicalType(node.element());
     for (SchemaNode child : node.children()) {
       if (child.isRepeated() && (logical.isSetLIST() || logical.isSetMAP())) {
-        // Either name marks the element of a list in an older layout, and the first is the parent's.
+        // Either name marks the element of a list in an older layout, and the first is the
+        // parent's.
         boolean isTuple = child.getName().equals(node.getName() + "_tuple");
         addElements(child, isTuple ? "array" : child.getName(), elements);
       } else {
@@ -48,7 +60,8 @@ final class FieldIdResolver {
 
   /** An unlisted field gets a unique name with a control character, for which no reader asks. */
   private String resolveName(SchemaNode node, int elementIndex) {
-    String name = node.element().isSetField_id() ? namesById.get(node.element().getField_id()) : null;
+    String name =
+        node.element().isSetField_id() ? namesById.get(node.element().getField_id()) : null;
     return name != null ? name : "\1" + elementIndex;
   }
 }

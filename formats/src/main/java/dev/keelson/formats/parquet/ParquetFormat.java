@@ -1,6 +1,5 @@
 package dev.keelson.formats.parquet;
 
-import dev.keelson.protocol.connector.FieldIdMapping;
 import com.google.common.collect.Lists;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.ErrorCode;
@@ -18,6 +17,7 @@ import dev.keelson.formats.SchemaUnion;
 import dev.keelson.formats.StoredField;
 import dev.keelson.formats.ValueRange;
 import dev.keelson.formats.io.ParallelRequests;
+import dev.keelson.protocol.connector.FieldIdMapping;
 import dev.keelson.spi.TableColumns;
 import dev.keelson.spi.TableOptions;
 import dev.keelson.spi.read.SplitReader;
@@ -50,11 +50,13 @@ public final class ParquetFormat implements FileFormat {
 
   private final Optional<FieldIdResolver> fieldIds;
 
-private ParquetFormat(
+  private ParquetFormat(
       ObjectStore store,
       CompressionCodec codec,
       ParquetWriteOptions writeOptions,
-      Optional<DeclaredFields> declaredColumns, Optional<FieldIdResolver> fieldIds) { this.fieldIds = fieldIds;
+      Optional<DeclaredFields> declaredColumns,
+      Optional<FieldIdResolver> fieldIds) {
+    this.fieldIds = fieldIds;
     this.declaredColumns = declaredColumns;
     this.store = store;
     this.codec = codec;
@@ -67,7 +69,9 @@ private ParquetFormat(
     return new ParquetFormat(
         store,
         CompressionCodec.valueOf(codec.toUpperCase(Locale.ROOT)),
-        ParquetWriteOptions.DEFAULT, Optional.empty(), Optional.empty());
+        ParquetWriteOptions.DEFAULT,
+        Optional.empty(),
+        Optional.empty());
   }
 
   public ParquetFormat withWriteOptions(ParquetWriteOptions options) {
@@ -76,11 +80,14 @@ private ParquetFormat(
 
   /** Refuses files that have one of {@code columns} only under a similar name or in an envelope. */
   public ParquetFormat withDeclaredColumns(List<Field> columns) {
-    return new ParquetFormat(store, codec, writeOptions, Optional.of(new DeclaredFields(columns)), fieldIds); }
+    return new ParquetFormat(
+        store, codec, writeOptions, Optional.of(new DeclaredFields(columns)), fieldIds);
+  }
 
   @Override
   public ParquetFormat withFieldIds(FieldIdMapping mapping) {
-    return new ParquetFormat(store, codec, writeOptions, declaredColumns, Optional.of(new FieldIdResolver(mapping)));
+    return new ParquetFormat(
+        store, codec, writeOptions, declaredColumns, Optional.of(new FieldIdResolver(mapping)));
   }
 
   @Override
@@ -199,7 +206,10 @@ private ParquetFormat(
   @Override
   public SplitReader openReader(List<FileRead> reads, MemoryReservation memory) {
     return new ParquetScan(
-        store, reads, this::readFooter, entry -> entry.columns().forEach(column -> validateColumn(entry.footer(), column)),
+        store,
+        reads,
+        this::readFooter,
+        entry -> entry.columns().forEach(column -> validateColumn(entry.footer(), column)),
         memory);
   }
 
@@ -218,8 +228,7 @@ private ParquetFormat(
 
   @Override
   public boolean hasMostlyDistinctValues(ObjectMetadata file, Field column) {
-    return RowGroupStatistics.hasMostlyDistinctValues(
-        readFooter(file), column);
+    return RowGroupStatistics.hasMostlyDistinctValues(readFooter(file), column);
   }
 
   @Override

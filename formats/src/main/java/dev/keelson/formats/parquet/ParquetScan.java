@@ -1,6 +1,5 @@
 package dev.keelson.formats.parquet;
 
-import java.util.function.Function;
 import dev.keelson.columnar.ArrayArena;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.ErrorCode;
@@ -22,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -82,7 +82,9 @@ final class ParquetScan implements SplitReader {
    */
   ParquetScan(
       ObjectStore store,
-      List<FileRead> reads, Function<ObjectMetadata, ParquetFooter> footerReader, Consumer<RowGroupSequence.Entry> validator,
+      List<FileRead> reads,
+      Function<ObjectMetadata, ParquetFooter> footerReader,
+      Consumer<RowGroupSequence.Entry> validator,
       MemoryReservation memory) {
     this.store = store;
     this.reads = reads;

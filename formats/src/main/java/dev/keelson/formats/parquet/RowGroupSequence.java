@@ -1,19 +1,18 @@
 package dev.keelson.formats.parquet;
 
-import java.util.function.Function;
 import com.google.common.collect.AbstractIterator;
 import dev.keelson.columnar.BackgroundThreads;
 import dev.keelson.columnar.Field;
 import dev.keelson.formats.FileRead;
 import dev.keelson.formats.io.ParallelRequests;
 import dev.keelson.storage.ObjectMetadata;
-import dev.keelson.storage.ObjectStore;
 import dev.keelson.storage.ObjectUris;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -78,8 +77,7 @@ final class RowGroupSequence extends AbstractIterator<RowGroupSequence.Entry> {
   private ParquetFooter takeFooter() {
     while (footers.size() < FOOTER_READ_AHEAD_COUNT && nextFileIndex < files.size()) {
       ObjectMetadata file = files.get(nextFileIndex++);
-      FutureTask<ParquetFooter> footer =
-          new FutureTask<>(() -> footerReader.apply(file));
+      FutureTask<ParquetFooter> footer = new FutureTask<>(() -> footerReader.apply(file));
       footers.add(footer);
       if (ObjectUris.isFileUri(file.uri())) {
         footer.run();

@@ -1,9 +1,9 @@
 package dev.keelson.planner.write;
 
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.keelson.storage.ObjectUris;
 import dev.keelson.testservices.DeltaRs;
@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.StringJoiner;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -120,11 +121,11 @@ class DeltaFeatureTest {
     // Each file of the log has a checksum, which the edit invalidates.
     try (Stream<Path> files = Files.list(commit.getParent())) {
       for (Path checksum : files.filter(file -> file.toString().endsWith(".crc")).toList()) {
-Files.delete(checksum);
-}
+        Files.delete(checksum);
+      }
     }
     // Spark has cached the log of the former path.
-tableDirectory = Files.move(tableDirectory, tableDirectory.resolveSibling("edited"));
+    tableDirectory = Files.move(tableDirectory, tableDirectory.resolveSibling("edited"));
     runSpark("ALTER TABLE $t DROP COLUMN a");
     runSpark("ALTER TABLE $t RENAME COLUMN b TO a");
     runSpark("ALTER TABLE $t ADD COLUMN b BIGINT");

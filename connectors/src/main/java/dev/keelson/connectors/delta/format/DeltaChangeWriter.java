@@ -151,7 +151,8 @@ final class DeltaChangeWriter implements LogWriter {
     for (long version = lastVersion;
         version >= 0 && version > lastVersion - MAX_SEARCHED_VERSION_COUNT;
         version--) {
-      Optional<CommitFile> file = log.getFiles().readCommit(version);
+      Optional<CommitFile> file =
+          version == lastVersion ? log.findLastCommit() : log.getFiles().readCommit(version);
       if (file.isPresent()
           && file.get().hasEntry(entry -> DeltaTransactions.isMarkerEntry(entry, commit))) {
         recordDigest(commit, version, file.get());

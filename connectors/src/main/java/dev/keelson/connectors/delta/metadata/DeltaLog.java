@@ -7,9 +7,11 @@ import dev.keelson.formats.io.ParallelRequests;
 import dev.keelson.formats.parquet.ParquetFormat;
 import dev.keelson.spi.ConnectorContext;
 import dev.keelson.storage.ObjectMetadata;
+import dev.keelson.storage.ObjectUris;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Future;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
@@ -48,10 +50,19 @@ public final class DeltaLog implements AutoCloseable {
 
   /** Returns the latest state, which later calls modify or invalidate. */
   public DeltaSnapshot refreshSnapshot() {
+    long nextVersion = snapshot.getVersion() + 1;
+    // Reading a small file from a file system takes less time than starting a thread for it.
+    Future<Optional<CommitFile>> nextCommit =
+        lastCommit == null || ObjectUris.isFileUri(tableUri)
+            ? null
+            : ParallelRequests.startRequest(() -> files.readCommit(nextVersion));
     // The table may have been deleted, restored from a backup or cleaned up since the last call.
     if (!holdsLastCommit()) {
       loadSnapshot();
-    } else {
+    } else if (nextCommit == null) {
+      replayCommits();
+    } else if (ParallelRequests.getResult(nextCommit).orElse(null) instanceof CommitFile commit) {
+      applyCommit(commit);
       replayCommits();
     }
     return snapshot;

@@ -55,10 +55,10 @@ public record DeltaMetadata(JsonNode action, JsonNode schema) {
   }
 
   boolean mapsColumnsById() {
-return getColumnMappingMode().equals("id");
-}
+    return getColumnMappingMode().equals("id");
+  }
 
-String getColumnMappingMode() {
+  String getColumnMappingMode() {
     return getProperty(COLUMN_MAPPING_MODE).orElse("none").toLowerCase(Locale.ROOT);
   }
 

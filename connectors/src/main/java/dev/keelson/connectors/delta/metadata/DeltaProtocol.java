@@ -95,9 +95,9 @@ delta\\.(universalFormat\\.enabledFormats=.+
       features.add("minWriterVersion " + version);
     }
     if (snapshot.getTableMetadata().mapsColumnsById()) {
-features.add("columnMapping mode id");
-}
-// Engines disagree on which names the files of such a table have.
+      features.add("columnMapping mode id");
+    }
+    // Engines disagree on which names the files of such a table have.
     if (snapshot.getTableMetadata().mapsColumns() && !declaredFeatures.contains(COLUMN_MAPPING)) {
       features.add("columnMapping without its protocol version");
     }

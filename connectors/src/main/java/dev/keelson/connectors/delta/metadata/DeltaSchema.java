@@ -1,7 +1,5 @@
 package dev.keelson.connectors.delta.metadata;
 
-import java.util.ArrayList;
-import dev.keelson.protocol.connector.FieldIdMapping;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -13,6 +11,8 @@ import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.TypeKind;
 import dev.keelson.formats.IntegerTypes;
+import dev.keelson.protocol.connector.FieldIdMapping;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -27,7 +27,7 @@ public final class DeltaSchema {
 
   public static final String FIELD_ID = "delta.columnMapping.id";
 
-private static final Pattern DECIMAL = Pattern.compile("decimal\\((\\d{1,2}), ?(\\d{1,2})\\)");
+  private static final Pattern DECIMAL = Pattern.compile("decimal\\((\\d{1,2}), ?(\\d{1,2})\\)");
   private static final BiMap<String, DataType> PRIMITIVE_TYPES =
       ImmutableBiMap.<String, DataType>builder()
           .put("boolean", DataType.BOOLEAN)
@@ -67,9 +67,7 @@ private static final Pattern DECIMAL = Pattern.compile("decimal\\((\\d{1,2}), ?(
 
   /** Returns the columns with the names that files have under column mapping. */
   public static List<Field> decodeStoredColumns(JsonNode struct) {
-    return decodeFields(
-        struct,
-        DeltaSchema::getStoredName);
+    return decodeFields(struct, DeltaSchema::getStoredName);
   }
 
   /** Spark stores no values for a column of only NULL literals, and omits it from reads. */
@@ -99,10 +97,15 @@ private static final Pattern DECIMAL = Pattern.compile("decimal\\((\\d{1,2}), ?(
     FieldIdMapping.Builder mapping = FieldIdMapping.newBuilder();
     for (JsonNode field : listFields(struct)) {
       if (!field.path("metadata").path(FIELD_ID).canConvertToInt()) {
-        throw new KeelsonException(ErrorCode.MALFORMED_INPUT,
-            "The Delta field %s has no %s, which column mapping by id requires".formatted(field.path("name"), FIELD_ID));
+        throw new KeelsonException(
+            ErrorCode.MALFORMED_INPUT,
+            "The Delta field %s has no %s, which column mapping by id requires"
+                .formatted(field.path("name"), FIELD_ID));
       }
-      mapping.addEntriesBuilder().setId(field.path("metadata").path(FIELD_ID).asInt()).setName(getStoredName(field));
+      mapping
+          .addEntriesBuilder()
+          .setId(field.path("metadata").path(FIELD_ID).asInt())
+          .setName(getStoredName(field));
     }
     return mapping.build();
   }

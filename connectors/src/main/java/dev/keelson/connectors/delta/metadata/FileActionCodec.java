@@ -1,21 +1,21 @@
 package dev.keelson.connectors.delta.metadata;
 
-import dev.keelson.connectors.delta.statistics.FileStatistics;
-import dev.keelson.connectors.delta.statistics.StatisticsEncoder;
-import dev.keelson.connectors.table.format.FileCodec;
-import dev.keelson.connectors.table.format.TableFile;
-import dev.keelson.protocol.connector.FieldIdMapping;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Suppliers;
 import com.google.common.primitives.Ints;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.Field;
+import dev.keelson.connectors.delta.statistics.FileStatistics;
+import dev.keelson.connectors.delta.statistics.StatisticsEncoder;
 import dev.keelson.connectors.file.metadata.ColumnMapping;
 import dev.keelson.connectors.file.metadata.PartitionPaths;
+import dev.keelson.connectors.table.format.FileCodec;
+import dev.keelson.connectors.table.format.TableFile;
 import dev.keelson.formats.IntegerTypes;
 import dev.keelson.formats.RangeFilter;
 import dev.keelson.formats.ValueRange;
 import dev.keelson.protocol.connector.ColumnStatistics;
+import dev.keelson.protocol.connector.FieldIdMapping;
 import dev.keelson.protocol.connector.FileSplit;
 import dev.keelson.protocol.connector.PartitionValue;
 import dev.keelson.protocol.connector.StagedFile;
@@ -35,7 +35,8 @@ public final class FileActionCodec implements FileCodec {
   private static final int DEFAULT_STRING_PREFIX_LENGTH = 32;
 
   private final String tableUri;
-  private final ColumnMapping mapping; private final Optional<FieldIdMapping> fieldIds;
+  private final ColumnMapping mapping;
+  private final Optional<FieldIdMapping> fieldIds;
   private final Map<String, Field> storedColumnsByName =
       new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
   private final Map<String, String> namesByStoredName = new HashMap<>();
@@ -51,8 +52,11 @@ public final class FileActionCodec implements FileCodec {
         storedColumns.equals(columns)
             ? ColumnMapping.NONE
             : ColumnMapping.createMapping(columns, storedColumns);
-    fieldIds = metadata.mapsColumnsById() ? Optional.of(DeltaSchema.decodeFieldIds(metadata.schema())) : Optional.empty();
-for (int index = 0; index < columns.size(); index++) {
+    fieldIds =
+        metadata.mapsColumnsById()
+            ? Optional.of(DeltaSchema.decodeFieldIds(metadata.schema()))
+            : Optional.empty();
+    for (int index = 0; index < columns.size(); index++) {
       storedColumnsByName.put(columns.get(index).name(), storedColumns.get(index));
       namesByStoredName.put(storedColumns.get(index).name(), columns.get(index).name());
     }
@@ -93,11 +97,14 @@ for (int index = 0; index < columns.size(); index++) {
 
   private FileSplit.Builder describeFile(
       String uri, long length, List<PartitionValue> partitionValues) {
-    FileSplit.Builder split = FileSplit.newBuilder()
-        .setUri(uri)
-        .setLength(length)
-        .addAllPartitionValues(partitionValues)
-        .putAllStoredNames(mapping.storedNamesByPath()); fieldIds.ifPresent(split::setFieldIds); return split;
+    FileSplit.Builder split =
+        FileSplit.newBuilder()
+            .setUri(uri)
+            .setLength(length)
+            .addAllPartitionValues(partitionValues)
+            .putAllStoredNames(mapping.storedNamesByPath());
+    fieldIds.ifPresent(split::setFieldIds);
+    return split;
   }
 
   @Override

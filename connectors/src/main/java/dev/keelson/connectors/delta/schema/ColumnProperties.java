@@ -1,20 +1,20 @@
 package dev.keelson.connectors.delta.schema;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.Field;
+import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.delta.metadata.DeltaMetadata;
 import dev.keelson.connectors.delta.metadata.DeltaSchema;
 import dev.keelson.connectors.table.format.ColumnId;
 import dev.keelson.connectors.table.format.TableColumn;
 import dev.keelson.connectors.table.format.TableSchema;
 import dev.keelson.connectors.table.format.TableTarget;
-import java.util.ArrayList;
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.keelson.columnar.ErrorCode;
-import dev.keelson.columnar.Field;
-import dev.keelson.columnar.KeelsonException;
 import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.FieldDescriptor;
 import dev.keelson.protocol.plan.TableDefinition;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
@@ -68,16 +68,21 @@ public final class ColumnProperties {
   public static TableSchema decodeSchema(DeltaMetadata metadata) {
     List<JsonNode> nodes = DeltaSchema.listColumnFields(metadata.schema());
     List<Field> fields = metadata.getColumns();
-    List<Field> storedFields = metadata.mapsColumns() ? DeltaSchema.decodeStoredColumns(metadata.schema()) : fields;
+    List<Field> storedFields =
+        metadata.mapsColumns() ? DeltaSchema.decodeStoredColumns(metadata.schema()) : fields;
     List<TableColumn> columns = new ArrayList<>();
     for (int index = 0; index < nodes.size(); index++) {
       JsonNode node = nodes.get(index);
-      columns.add(new TableColumn(ColumnId.ofStoredNames(storedFields.get(index)), fields.get(index),
-          node.path("nullable").asBoolean(true), getMaxLength(node.path("metadata")), DeltaSchema.hasNestedNotNull(node)));
+      columns.add(
+          new TableColumn(
+              ColumnId.ofStoredNames(storedFields.get(index)),
+              fields.get(index),
+              node.path("nullable").asBoolean(true),
+              getMaxLength(node.path("metadata")),
+              DeltaSchema.hasNestedNotNull(node)));
     }
     return new TableSchema(List.copyOf(columns), metadata.getPartitionColumnNames());
   }
-
 
   /** Refuses to write a column with a constraint inside a ROW, ARRAY or MAP: none is checked. */
   public static void checkNestedConstraints(JsonNode schema, TableTarget target) {

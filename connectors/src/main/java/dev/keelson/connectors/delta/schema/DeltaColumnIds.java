@@ -1,12 +1,12 @@
 package dev.keelson.connectors.delta.schema;
 
-import dev.keelson.connectors.delta.metadata.DeltaSchema;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Streams;
+import dev.keelson.connectors.delta.metadata.DeltaSchema;
 import dev.keelson.formats.parquet.ParquetWriteOptions;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -14,7 +14,6 @@ import java.util.UUID;
 /** The ids and stored names that column mapping gives the fields of a schema. */
 final class DeltaColumnIds {
   static final String MAX_ID_PROPERTY = "delta.columnMapping.maxColumnId";
-  
 
   private DeltaColumnIds() {}
 
@@ -45,7 +44,9 @@ final class DeltaColumnIds {
       if (!metadata.has(DeltaSchema.PHYSICAL_NAME)) {
         metadata.put(
             DeltaSchema.PHYSICAL_NAME,
-            "col-" + UUID.nameUUIDFromBytes(metadata.path(DeltaSchema.FIELD_ID).asText().getBytes(UTF_8)));
+            "col-"
+                + UUID.nameUUIDFromBytes(
+                    metadata.path(DeltaSchema.FIELD_ID).asText().getBytes(UTF_8)));
       }
     }
     configuration.put(MAX_ID_PROPERTY, Long.toString(maxId));
@@ -98,6 +99,4 @@ final class DeltaColumnIds {
                   collectIds(childType, ParquetWriteOptions.appendName(path, child), idsByPath));
     }
   }
-
-
 }

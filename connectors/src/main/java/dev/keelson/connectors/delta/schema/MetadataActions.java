@@ -1,5 +1,9 @@
 package dev.keelson.connectors.delta.schema;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.primitives.Longs;
 import dev.keelson.connectors.delta.metadata.DeltaJson;
 import dev.keelson.connectors.delta.metadata.DeltaMetadata;
 import dev.keelson.connectors.delta.metadata.DeltaProtocol;
@@ -8,10 +12,6 @@ import dev.keelson.connectors.delta.metadata.DeltaSchema;
 import dev.keelson.connectors.delta.metadata.DeltaSnapshot;
 import dev.keelson.connectors.table.format.TableTarget;
 import dev.keelson.connectors.table.metadata.LayoutResolver;
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ArrayNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.google.common.primitives.Longs;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -79,7 +79,8 @@ public final class MetadataActions {
           .getProperty(key)
           .ifPresentOrElse(value -> configuration.put(key, value), () -> configuration.remove(key));
     }
-    long maxId = current.getProperty(DeltaColumnIds.MAX_ID_PROPERTY).map(Longs::tryParse).orElse(0L);
+    long maxId =
+        current.getProperty(DeltaColumnIds.MAX_ID_PROPERTY).map(Longs::tryParse).orElse(0L);
     if (maxId > configuration.path(DeltaColumnIds.MAX_ID_PROPERTY).asLong()) {
       configuration.put(DeltaColumnIds.MAX_ID_PROPERTY, Long.toString(maxId));
     }
@@ -89,15 +90,16 @@ public final class MetadataActions {
           .schema()
           .path("fields")
           .valueStream()
-          .filter(other -> DeltaSchema.getStoredName(other).equalsIgnoreCase(DeltaSchema.getStoredName(field)))
+          .filter(
+              other ->
+                  DeltaSchema.getStoredName(other)
+                      .equalsIgnoreCase(DeltaSchema.getStoredName(field)))
           .forEach(other -> keepHighWaterMark(other.path("metadata"), field.path("metadata")));
     }
     return schema.equals(restored.schema())
         ? new DeltaMetadata(metadata, schema)
         : DeltaMetadata.createMetadata(metadata, schema);
   }
-
-
 
   /** An identity column must not issue the values of the later versions again. */
   private static void keepHighWaterMark(JsonNode currentProperties, JsonNode restoredProperties) {

@@ -1,13 +1,13 @@
 package dev.keelson.connectors.delta.schema;
 
-import dev.keelson.connectors.delta.metadata.DeltaMetadata;
-import dev.keelson.connectors.delta.metadata.DeltaSchema;
-import dev.keelson.connectors.delta.metadata.DeltaSnapshot;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Lists;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.connectors.delta.metadata.DeltaMetadata;
+import dev.keelson.connectors.delta.metadata.DeltaSchema;
+import dev.keelson.connectors.delta.metadata.DeltaSnapshot;
 import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.TableCommand;
 import dev.keelson.protocol.plan.TableDefinition;

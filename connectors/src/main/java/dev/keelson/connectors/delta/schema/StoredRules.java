@@ -1,14 +1,14 @@
 package dev.keelson.connectors.delta.schema;
 
-import dev.keelson.connectors.delta.metadata.DeltaJson;
-import dev.keelson.connectors.delta.metadata.DeltaMetadata;
-import dev.keelson.connectors.delta.metadata.DeltaProtocol;
-import dev.keelson.connectors.delta.metadata.DeltaSchema;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.connectors.delta.metadata.DeltaJson;
+import dev.keelson.connectors.delta.metadata.DeltaMetadata;
+import dev.keelson.connectors.delta.metadata.DeltaProtocol;
+import dev.keelson.connectors.delta.metadata.DeltaSchema;
 import dev.keelson.formats.IntegerTypes;
 import dev.keelson.protocol.plan.RowCheck;
 import dev.keelson.protocol.plan.TableDefinition;

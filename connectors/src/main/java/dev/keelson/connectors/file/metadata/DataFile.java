@@ -1,9 +1,9 @@
 package dev.keelson.connectors.file.metadata;
 
 import dev.keelson.formats.FileFormat;
-import dev.keelson.protocol.connector.FieldIdMapping;
 import dev.keelson.formats.FileRange;
 import dev.keelson.protocol.connector.DeletionVector;
+import dev.keelson.protocol.connector.FieldIdMapping;
 import dev.keelson.protocol.connector.FileSplit;
 import dev.keelson.protocol.connector.PartitionValue;
 import dev.keelson.spi.Split;
@@ -16,7 +16,8 @@ public record DataFile(
     ObjectMetadata object,
     List<PartitionValue> partitionValues,
     Optional<DeletionVector> deletionVector,
-    ColumnMapping columnMapping, Optional<FieldIdMapping> fieldIds) {
+    ColumnMapping columnMapping,
+    Optional<FieldIdMapping> fieldIds) {
   public DataFile(ObjectMetadata object, List<PartitionValue> partitionValues) {
     this(object, partitionValues, Optional.empty(), ColumnMapping.NONE, Optional.empty());
   }
@@ -26,7 +27,9 @@ public record DataFile(
         new ObjectMetadata(split.getUri(), split.getLength(), split.getVersion()),
         split.getPartitionValuesList(),
         split.hasDeletionVector() ? Optional.of(split.getDeletionVector()) : Optional.empty(),
-        new ColumnMapping(split.getStoredNamesMap()), split.hasFieldIds() ? Optional.of(split.getFieldIds()) : Optional.empty()); }
+        new ColumnMapping(split.getStoredNamesMap()),
+        split.hasFieldIds() ? Optional.of(split.getFieldIds()) : Optional.empty());
+  }
 
   /** Returns {@code format} as it must read this file. */
   public FileFormat adaptFormat(FileFormat format) {
@@ -43,7 +46,8 @@ public record DataFile(
             .addAllPartitionValues(partitionValues)
             .putAllStoredNames(columnMapping.storedNamesByPath());
 
-    deletionVector.ifPresent(split::setDeletionVector); fieldIds.ifPresent(split::setFieldIds);
+    deletionVector.ifPresent(split::setDeletionVector);
+    fieldIds.ifPresent(split::setFieldIds);
     return split;
   }
 

@@ -1,6 +1,5 @@
 package dev.keelson.connectors.table.format;
 
-import dev.keelson.connectors.file.metadata.ColumnMapping;
 import dev.keelson.formats.RangeFilter;
 import dev.keelson.protocol.connector.FileSplit;
 import dev.keelson.protocol.connector.PartitionValue;
@@ -12,7 +11,6 @@ import java.util.List;
  * files and filters have that version's names of the columns. Thread-safe.
  */
 public interface FileCodec {
-  
 
   /** Returns the values of the columns that the partition of {@code file} determines. */
   List<PartitionValue> getPartitionValues(TableFile file);

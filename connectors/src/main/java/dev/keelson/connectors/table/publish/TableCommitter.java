@@ -14,6 +14,7 @@ import dev.keelson.connectors.table.format.TableMarkers;
 import dev.keelson.connectors.table.format.TableSnapshot;
 import dev.keelson.connectors.table.format.TableTarget;
 import dev.keelson.connectors.table.format.TableUpdate;
+import dev.keelson.formats.io.ParallelRequests;
 import dev.keelson.protocol.plan.FieldDescriptor;
 import dev.keelson.protocol.plan.SinkDefinition.Mode;
 import dev.keelson.protocol.plan.TableCommand;
@@ -30,6 +31,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 
@@ -81,6 +84,28 @@ public final class TableCommitter implements SinkCommitter {
 
   @Override
   public void verifyCommit(SinkCommit commit) {
+    // The probe's two requests overlap those of the other checks.
+    Future<?> accessProbe =
+        ParallelRequests.startRequest(
+            Executors.callable(
+                () ->
+                    StagedFiles.verifyWriteAccess(
+                        target.getStore(), target.format().getMetadataDirectoryUri())));
+    try {
+      verifyChange(commit);
+    } catch (KeelsonException e) {
+      // The probe must have deleted its object when the job ends.
+      try {
+        ParallelRequests.getResult(accessProbe);
+      } catch (KeelsonException probeFailure) {
+        e.addSuppressed(probeFailure);
+      }
+      throw e;
+    }
+    ParallelRequests.getResult(accessProbe);
+  }
+
+  private void verifyChange(SinkCommit commit) {
     retryOnNewVersion(
         snapshot -> {
           if (snapshot.getMarkers().getMarker(commit).checkPending(commit, tableName)) {
@@ -97,7 +122,6 @@ public final class TableCommitter implements SinkCommitter {
           }
           return true;
         });
-    StagedFiles.verifyWriteAccess(target.getStore(), target.format().getMetadataDirectoryUri());
   }
 
   @Override

@@ -50,9 +50,9 @@ public record RowIdSource(ObjectStore store, TableSource.Bounded files)
       file.setDeletionVector(split.getDeletionVector());
     }
     if (split.hasFieldIds()) {
-file.setFieldIds(split.getFieldIds());
-}
-return file.build().toByteArray();
+      file.setFieldIds(split.getFieldIds());
+    }
+    return file.build().toByteArray();
   }
 
   public static FileSplit decodeFile(ByteString value) {

@@ -1,5 +1,11 @@
 package dev.keelson.connectors.table.stream;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Preconditions;
+import com.google.common.hash.HashCode;
+import com.google.protobuf.ByteString;
+import dev.keelson.columnar.Field;
 import dev.keelson.connectors.table.format.CommitSummary;
 import dev.keelson.connectors.table.format.FileCodec;
 import dev.keelson.connectors.table.format.LogCommit;
@@ -8,13 +14,6 @@ import dev.keelson.connectors.table.format.TableLog;
 import dev.keelson.connectors.table.format.TableMetadata;
 import dev.keelson.connectors.table.format.TableSnapshot;
 import dev.keelson.connectors.table.read.TableFileReader;
-import static java.util.Objects.requireNonNull;
-import com.google.common.base.Preconditions;
-import com.google.common.collect.Lists;
-import com.google.common.hash.HashCode;
-import com.google.protobuf.ByteString;
-import dev.keelson.columnar.Field;
-import dev.keelson.connectors.file.metadata.ColumnMapping;
 import dev.keelson.connectors.table.stream.FileChanges.FileChange;
 import dev.keelson.connectors.table.stream.FileChanges.SignedFile;
 import dev.keelson.protocol.connector.FileSplit;
@@ -310,8 +309,6 @@ final class TableStreamReader extends VersionedReader {
                   column.type().fields().isEmpty() ? "" : " or one of its fields"));
     }
   }
-
-
 
   private TableSnapshot loadSnapshot(TableLog log, long version) {
     TableSnapshot snapshot =
