@@ -6,10 +6,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keelson.api.client.JobStatus;
 import dev.keelson.api.client.SubmitJobRequest;
 import dev.keelson.cli.cluster.ClusterSettings;
+import dev.keelson.cli.cluster.NodeDefinition;
 import dev.keelson.cli.node.MemorySize;
 import dev.keelson.systemtests.harness.DuckDbOracle;
 import dev.keelson.systemtests.harness.ProcessCluster;
 import dev.keelson.systemtests.harness.ProxyNetwork;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -28,7 +33,8 @@ import org.junit.jupiter.api.io.TempDir;
 class OrderedShuffleTest {
   /**
    * Ranges, NULLs, string lengths, dictionary sizes and skew change within and between the maps.
-   * The filter leaves some maps with few rows or none, which no estimate expects.
+   * The filter leaves some maps with few rows, and passes more rows than estimated, so that the
+   * tasks need finer sub-partitions than the maps write.
    */
   private static final String VIEWS =
       """
@@ -39,7 +45,7 @@ class OrderedShuffleTest {
              CASE WHEN id % 700000 < 50000 THEN NULL WHEN id < 2500000 THEN id % 100 ELSE id * 1000003 END AS v,
              CASE WHEN id < 1700000 THEN 'a' WHEN id < 2100000 THEN NULL WHEN id < 2300000 THEN REPEAT('long', 9) || CAST(id AS VARCHAR)
                   ELSE CAST(id % 300 AS VARCHAR) END AS s
-      FROM numbers WHERE id NOT BETWEEN 2950000 AND 4500000 OR id = 3300000;
+      FROM numbers WHERE (id NOT BETWEEN 3000000 AND 4500000 OR id % 5000 = 1) AND id % 1009 > 0 AND id % 1013 > 0;
       CREATE VIEW ranked AS
       SELECT id, k, v, s, LAG(v) OVER (PARTITION BY k ORDER BY id) AS previous_v,
              ROW_NUMBER() OVER (PARTITION BY k ORDER BY id) AS r
@@ -51,10 +57,10 @@ class OrderedShuffleTest {
       SELECT COUNT(*), COUNT(previous_v), SUM(previous_v % 1009), SUM(LENGTH(s) * r), COUNT(a.id),
              SUM(CASE WHEN k = 8 THEN barrier(t.id, '${barrier}') ELSE t.id END % 977 + a.id)
       FROM (SELECT * FROM ranked WHERE r <= (SELECT MAX(r) FROM ranked)) t
-      LEFT JOIN (SELECT id FROM numbers WHERE id < 1400000) a ON k = a.id
+      LEFT JOIN (SELECT id FROM numbers WHERE id % 5 < 2 OR id < 100) a ON k = a.id
       """;
 
-  private static final int ROW_COUNT = 8_000_000;
+  private static final int ROW_COUNT = 14_000_000;
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path directory;
@@ -67,7 +73,7 @@ class OrderedShuffleTest {
         new ProcessCluster(
             directory.resolve("cluster"),
             ClusterSettings.create(3, 3).withWorkerSize(1, MemorySize.parse("512m")),
-            ProxyNetwork.Scope.NO_LINKS,
+            ProxyNetwork.Scope.MASTER_LINKS_WITH_METRICS,
             Map.of())) {
       String jobId = cluster.getClient().submitJob(createRequest(barrier));
       waitUntil(
@@ -90,6 +96,11 @@ class OrderedShuffleTest {
       assertThat(job.error()).isNull();
       assertThat(job.tasks().recomputedTaskCount()).isPositive();
       cluster.getClient().readResult(jobId, page -> rows.addAll(page.rows()));
+      for (NodeDefinition worker : cluster.getLocalCluster().getDefinition().listWorkers()) {
+        if (cluster.getLocalCluster().getProcess(worker.id()).findProcess().isPresent()) {
+          assertThat(readMetrics(cluster, worker)).contains("keelson_shuffle_splits_total 0\n");
+        }
+      }
     }
 
     try (DuckDbOracle oracle = new DuckDbOracle(directory.resolve("duckdb"))) {
@@ -101,6 +112,21 @@ class OrderedShuffleTest {
               .map(row -> "(" + String.join(", ", row) + ")")
               .collect(Collectors.joining(", ", "VALUES ", ""));
       assertThat(oracle.countDifferentRows(QUERY, actualRows)).isZero();
+    }
+  }
+
+  private static String readMetrics(ProcessCluster cluster, NodeDefinition worker)
+      throws Exception {
+    String token = cluster.getLocalCluster().getCredentials().readNodeToken();
+    URI uri =
+        URI.create(
+            "http://127.0.0.1:%d/metrics".formatted(cluster.getNetwork().getHttpPort(worker)));
+    try (HttpClient client = HttpClient.newHttpClient()) {
+      return client
+          .send(
+              HttpRequest.newBuilder(uri).header("Authorization", "Bearer " + token).build(),
+              HttpResponse.BodyHandlers.ofString())
+          .body();
     }
   }
 

@@ -12,6 +12,7 @@ import dev.keelson.protocol.control.Prefetch;
 import dev.keelson.protocol.control.StageDefinition;
 import dev.keelson.protocol.control.StageKey;
 import dev.keelson.protocol.plan.ExchangeWriteNode;
+import dev.keelson.protocol.plan.Fragment;
 import dev.keelson.protocol.plan.SubPartitioning;
 import dev.keelson.protocol.plan.Task;
 import java.nio.file.Files;
@@ -26,6 +27,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Tasks on real workers read ranges of sub-partitions, whose rows the hash function predicts. */
 class SubPartitionTest {
@@ -99,14 +101,22 @@ class SubPartitionTest {
           }
         }
       }
+      // The tasks divide each fetched sub-partition into this many passes.
+      int width = 1 << (seed / 4 % 3);
+      StageDefinition.Builder stage = createReadStage(job, count * width).toBuilder();
+      stage
+          .getFragmentBuilder()
+          .getNodesBuilder(0)
+          .getExchangeReadBuilder()
+          .getSubPartitioningBuilder()
+          .setFetchedSubPartitionCount(width > 1 ? count : 0);
       List<RangeRead> reads = new ArrayList<>();
       for (int start = 0; start < Math.min(3, job.partitionCount()) * count; ) {
         int end = random.nextInt(start, (start / count + 1) * count) + 1;
         int worker = random.nextInt(3);
         workers.sendSources(worker, 0, 1, 2);
-        reads.add(
-            readRange(
-                workers, worker, createReadStage(job, count), job.createReduceTask(start, end)));
+        Task task = job.createReduceTask(start * width, end * width);
+        reads.add(readRange(workers, worker, stage.build(), task));
         start = end;
       }
 
@@ -136,6 +146,43 @@ class SubPartitionTest {
       assertHasRange(workers, job, new RangeRead(wholeRead, 33, 7, 20));
       assertThat(workers.getMetric(0, "keelson_shuffle_splits_total")).isZero();
       assertThat(workers.getMetric(1, "keelson_shuffle_splits_total")).isZero();
+    }
+  }
+
+  /** The tasks store their passes, so a later read shows a row that was in the wrong pass. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void splitsFetchedSubPartitionsInTheTask(boolean hasUnsplitMap) throws Exception {
+    TestStages job = new TestStages(2, 100_000, 1, false);
+    StageDefinition.Builder storeStage = createReadStage(job, 16).toBuilder().setTaskCount(2);
+    Fragment.Builder fragment = storeStage.getFragmentBuilder();
+    fragment
+        .getNodesBuilder(0)
+        .getExchangeReadBuilder()
+        .getSubPartitioningBuilder()
+        .setFetchedSubPartitionCount(4);
+    fragment
+        .getNodesBuilder(1)
+        .setExchangeWrite(ExchangeWriteNode.newBuilder().setPartitionCount(1));
+    try (TestWorkers workers = new TestWorkers(directory, 2)) {
+      Files.delete(directory.resolve("worker-0/temporary"));
+      Files.createFile(directory.resolve("worker-0/temporary"));
+      runOrderedMap(workers, 0, job, 0, hasUnsplitMap ? 2 : 4);
+      runOrderedMap(workers, 1, job, 1, 4);
+      workers.sendSources(1, 0, 1);
+      for (int map = 0; map < 2; map++) {
+        workers.leader.waitForResult(
+            workers.assignTask(
+                1, storeStage.build(), map, job.createReduceTask(8 * map, 8 * map + 8)));
+      }
+
+      StageDefinition readStage = createStoredReadStage(job, 16, 16);
+      for (int start = 0; start < 16; start += 3) {
+        assertHasRange(
+            workers, job, readRange(workers, 1, readStage, job.createReduceTask(start, start + 1)));
+      }
+      assertThat(workers.getMetric(1, "keelson_shuffle_splits_total")).isZero();
+      assertThat(workers.listFiles("worker-1/temporary")).isEmpty();
     }
   }
 
@@ -355,13 +402,7 @@ class SubPartitionTest {
         .getFragmentBuilder()
         .getNodesBuilder(1)
         .setExchangeWrite(ExchangeWriteNode.newBuilder().setPartitionCount(1));
-    StageDefinition.Builder readStage = createReadStage(job, count).toBuilder();
-    readStage.getStageBuilder().setStageId(2);
-    readStage.setInputStages(
-        0, InputStage.newBuilder().setStage(TestStages.REDUCE_STAGE).setTaskCount(2));
-    var readNode = readStage.getFragmentBuilder().getNodesBuilder(0).getExchangeReadBuilder();
-    readNode.getExchangeBuilder().setStageId(1);
-    readNode.getSubPartitioningBuilder().setStoredSubPartitionCount(8);
+    StageDefinition readStage = createStoredReadStage(job, count, 8);
     try (TestWorkers workers = new TestWorkers(directory, 2)) {
       workers.runMap(0, job, 0);
       workers.runMap(0, job, 1);
@@ -378,10 +419,22 @@ class SubPartitionTest {
 
       for (int start = 0; start < count; start += 1 + start) {
         Task task = job.createReduceTask(start, Math.min(count, 2 * start + 1));
-        assertHasRange(workers, job, readRange(workers, start % 3 % 2, readStage.build(), task));
+        assertHasRange(workers, job, readRange(workers, start % 3 % 2, readStage, task));
       }
       assertThat(workers.getMetric(1, "keelson_shuffle_splits_total") > 0).isEqualTo(needsSplit);
     }
+  }
+
+  /** Returns a third stage, which reads what the two tasks of the second have stored. */
+  private static StageDefinition createStoredReadStage(TestStages job, int count, int storedCount) {
+    StageDefinition.Builder stage = createReadStage(job, count).toBuilder();
+    stage.getStageBuilder().setStageId(2);
+    stage.setInputStages(
+        0, InputStage.newBuilder().setStage(TestStages.REDUCE_STAGE).setTaskCount(2));
+    var readNode = stage.getFragmentBuilder().getNodesBuilder(0).getExchangeReadBuilder();
+    readNode.getExchangeBuilder().setStageId(1);
+    readNode.getSubPartitioningBuilder().setStoredSubPartitionCount(storedCount);
+    return stage.build();
   }
 
   /** Starts two workers, of which the first has the maps of {@link #LARGE_JOB}. */

@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import dev.keelson.protocol.control.ProxyRange;
 import dev.keelson.protocol.plan.ExchangeId;
 import dev.keelson.protocol.plan.ExchangeSlice;
+import dev.keelson.protocol.plan.Fragment;
 import dev.keelson.protocol.plan.SubPartitioning;
 import dev.keelson.protocol.plan.Task;
 import java.util.ArrayList;
@@ -49,6 +50,20 @@ final class StageInputs {
   /** Returns whether the stage reads shuffles, and besides them only broadcasts. */
   boolean hasOnlyShuffles() {
     return hasOnlyShuffles;
+  }
+
+  /** Returns whether the maps of some shuffle have ordered their rows by sub-partition. */
+  boolean readsOrderedMaps() {
+    for (int node : shuffleNodes) {
+      ExchangeId exchange = stage.getExchange(node);
+      Fragment producer = stage.job.stages.get(exchange.getStageId()).definition.getFragment();
+      if (getSubPartitionCount(node) > 0
+          && producer.getNodes(exchange.getNodeIndex()).getExchangeWrite().getSubPartitionCount()
+              > 1) {
+        return true;
+      }
+    }
+    return false;
   }
 
   boolean isShuffle(ExchangeSlice slice) {

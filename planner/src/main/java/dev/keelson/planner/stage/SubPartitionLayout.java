@@ -34,6 +34,7 @@ final class SubPartitionLayout {
   private final int partitionCount;
   private final double rowCount;
   private final int subPartitionCount;
+  private int maxRangeCount = 1;
 
   /**
    * Divides the partitions of {@code leaves}.
@@ -161,6 +162,12 @@ final class SubPartitionLayout {
     int count =
         sizing.chooseRangeCount(
             Math.min(partitionRows, rowCount / partitionCount), rowCount, countSources());
+    // A smaller range than the maps have kept apart would need a split at the sources.
+    int orderedCount = plan.getLayout(largestLeaf).getOrderedSubPartitionCount();
+    if (orderedCount > 1
+        && sizing.isRangeCountSufficient(partitionCount, rowCount / partitionCount, orderedCount)) {
+      count = Math.min(count, orderedCount);
+    }
     // A task that reads one stored output runs where that is, which outweighs a factor of two.
     return Math.min(
         subPartitionCount,
@@ -188,6 +195,7 @@ final class SubPartitionLayout {
       int partition,
       int rangeIndex,
       int rangeCount) {
+    maxRangeCount = Math.max(maxRangeCount, rangeCount);
     int width = subPartitionCount / rangeCount;
     int start = partition * subPartitionCount + rangeIndex * width;
     slice.setPartitionStart(start).setPartitionEnd(start + width);
@@ -200,12 +208,16 @@ final class SubPartitionLayout {
     }
   }
 
+  /** Describes {@code leaf}, once all its slices have been restricted. */
   SubPartitioning describeLeaf(LogicalNode leaf) {
+    int orderedCount = plan.getLayout(leaf).getOrderedSubPartitionCount();
+    boolean splitsInTask = orderedCount >= maxRangeCount && orderedCount < subPartitionCount;
     return SubPartitioning.newBuilder()
         .setPartitionCount(partitionCount)
         .setSubPartitionCount(subPartitionCount)
         .addAllHashColumns(getKeys(leaf).listColumns())
         .setStoredSubPartitionCount(getStoredCount(leaf))
+        .setFetchedSubPartitionCount(splitsInTask ? orderedCount : 0)
         .build();
   }
 

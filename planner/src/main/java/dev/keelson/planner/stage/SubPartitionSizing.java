@@ -87,7 +87,7 @@ record SubPartitionSizing(ClusterShape cluster) {
 
   /**
    * Returns the sub-partitions that the maps of a shuffle keep apart, or 1 if its readers need
-   * none, or need more than the maps' rows can fill.
+   * none, or if the maps' rows cannot even fill one for each task.
    *
    * @param partition the one that the readers will have to divide
    * @param rowBytes the size of a map's row in columns
@@ -102,7 +102,16 @@ record SubPartitionSizing(ClusterShape cluster) {
         Math.min(
             chooseCount(partition, cluster.workerCount()),
             roundDownCount(runRows / partition.partitionCount() / MIN_ORDERED_BLOCK_ROWS));
-    return isCountSufficient(partition, count) ? count : 1;
+    return isCountSufficient(partition, count)
+            || isRangeCountSufficient(partition.partitionCount(), partition.rowCount(), count)
+        ? count
+        : 1;
+  }
+
+  /** Returns whether {@code count} tasks per partition of {@code rowCount} rows are enough. */
+  boolean isRangeCountSufficient(int partitionCount, double rowCount, int count) {
+    return rowCount / count <= MAX_TASK_ROWS
+        && (long) partitionCount * count >= (long) TASKS_PER_SLOT * cluster.slotCount();
   }
 
   /** Returns how many of the sub-partitions of a stored view are worth a pass of their own. */

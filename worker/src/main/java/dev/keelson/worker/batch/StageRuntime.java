@@ -142,10 +142,25 @@ final class StageRuntime {
             .setIncludesCopies(true)
             .setIsDivided(true)
             .setUnneededSubPartitions(unneededSubPartitions);
+        coarsenRead(read);
       }
       reads.put(slice.getNodeIndex(), read.build());
     }
     return reads;
+  }
+
+  /** Changes {@code read} to the sub-partitions that are fetched, if the task splits those. */
+  private static void coarsenRead(SliceRead.Builder read) {
+    int fetchedCount = read.getSubPartitioning().getFetchedSubPartitionCount();
+    if (fetchedCount > 0) {
+      int width = read.getSubPartitioning().getSubPartitionCount() / fetchedCount;
+      read.setPartitionStart(read.getPartitionStart() / width)
+          .setPartitionEnd(read.getPartitionEnd() / width)
+          .clearUnneededSubPartitions()
+          .getSubPartitioningBuilder()
+          .setSubPartitionCount(fetchedCount)
+          .clearFetchedSubPartitionCount();
+    }
   }
 
   /** Returns the reads of the stage's broadcasts, by the index of their exchange-read node. */

@@ -18,10 +18,12 @@ import dev.keelson.protocol.control.Assignment;
 import dev.keelson.protocol.control.AttemptId;
 import dev.keelson.protocol.control.AttemptResult;
 import dev.keelson.protocol.control.StageDefinition;
+import dev.keelson.protocol.plan.ExchangeSlice;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.plan.ScanNode;
 import dev.keelson.protocol.plan.ScanSplit;
+import dev.keelson.protocol.plan.SubPartitioning;
 import dev.keelson.protocol.shuffle.SliceRead;
 import dev.keelson.spi.TableSink;
 import dev.keelson.spi.TableSource;
@@ -38,6 +40,7 @@ import dev.keelson.worker.shuffle.ExchangeWriter;
 import dev.keelson.worker.shuffle.MapOutput;
 import dev.keelson.worker.shuffle.OutputFileWriter;
 import dev.keelson.worker.shuffle.OutputStore;
+import dev.keelson.worker.shuffle.RangeSplitter;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -52,6 +55,9 @@ final class TaskExecution implements AttemptBody {
 
   /** A task yields its slot only if its sinks buffer at most this fraction of a slot's memory. */
   private static final int UPLOAD_MEMORY_DIVISOR = 16;
+
+  /** A task splits rows in this fraction of a slot's memory, which the budget has set aside. */
+  private static final int SPLIT_MEMORY_DIVISOR = 24;
 
   /** The rows {@code [firstRow, endRow)} of a split, counted from 0. */
   private record ScanPosition(String splitDescription, long firstRow, long endRow) {}
@@ -71,6 +77,7 @@ final class TaskExecution implements AttemptBody {
   private final AttemptResult.Builder result = AttemptResult.newBuilder();
   private final OutputDigest digest = new OutputDigest();
   private final Map<Integer, ExchangeWriter> exchangeWriters = new TreeMap<>();
+  private final Map<Integer, RangeSplitter> rangeSplitters = new HashMap<>();
   private volatile @Nullable TaskContext context;
   private volatile @Nullable ScanPosition scanPosition;
   // Runs from the opening of a table until its first rows.
@@ -175,19 +182,46 @@ final class TaskExecution implements AttemptBody {
 
   /** Runs one pass per sub-partition, or a single one if the task has no sub-partitions. */
   private void runPasses(FragmentRunner runner, @Nullable OutputFileWriter file) {
-    SliceRead range =
-        sliceReads.values().stream()
-            .filter(SliceRead::hasSubPartitioning)
+    ExchangeSlice range =
+        assignment.getTask().getSlicesList().stream()
+            .filter(slice -> getSubPartitioning(slice.getNodeIndex()).getSubPartitionCount() > 0)
             .findAny()
-            .orElse(SliceRead.getDefaultInstance());
-    runner.runPasses(
-        Math.max(1, range.getPartitionEnd() - range.getPartitionStart()),
-        passIndex -> {
-          if (file != null) {
-            file.setSubPartition(range.getPartitionStart() + passIndex);
-          }
-          return (nodeIndex, output) -> readLeaf(runner, nodeIndex, passIndex, output);
-        });
+            .orElse(ExchangeSlice.getDefaultInstance());
+    try {
+      runner.runPasses(
+          Math.max(1, range.getPartitionEnd() - range.getPartitionStart()),
+          passIndex -> {
+            int subPartition = range.getPartitionStart() + passIndex;
+            if (file != null) {
+              file.setSubPartition(subPartition);
+            }
+            return (nodeIndex, output) -> {
+              if (getSubPartitioning(nodeIndex).getFetchedSubPartitionCount() > 0
+                  && inputs.containsKey(nodeIndex)) {
+                rangeSplitters
+                    .computeIfAbsent(nodeIndex, this::createRangeSplitter)
+                    .readSubPartition(subPartition, output);
+              } else {
+                readLeaf(runner, nodeIndex, passIndex, output);
+              }
+            };
+          });
+    } finally {
+      rangeSplitters.values().forEach(RangeSplitter::close);
+    }
+  }
+
+  private SubPartitioning getSubPartitioning(int nodeIndex) {
+    return stage.getFragment().getNodes(nodeIndex).getExchangeRead().getSubPartitioning();
+  }
+
+  private RangeSplitter createRangeSplitter(int nodeIndex) {
+    return new RangeSplitter(
+        requireNonNull(inputs.get(nodeIndex)),
+        getSubPartitioning(nodeIndex),
+        services.temporaryDirectory(),
+        services.memoryManager().getSlotShareBytes() / SPLIT_MEMORY_DIVISOR,
+        requireNonNull(context)::checkCancellation);
   }
 
   private void completeSinks(TaskContext taskContext) {

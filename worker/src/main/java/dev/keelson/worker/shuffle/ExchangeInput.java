@@ -228,6 +228,18 @@ public final class ExchangeInput {
     }
   }
 
+  /** Returns whether some blocks have rows that {@link #readPartition} drops. */
+  boolean hasSurplusRows() {
+    return data.hasDuplicateRows()
+        || unsplitData.getRowCount() > 0
+        || pieces.stream().anyMatch(ExchangeInput::hasSurplusRows);
+  }
+
+  /** Returns the blocks of one partition of a divided input that has no surplus rows. */
+  SliceData selectBlocks(int partition) {
+    return data.selectRows(partition - slice.getPartitionStart());
+  }
+
   /** Returns the mean size of what one task reads. */
   public long getBytesPerTask() {
     boolean isShared = isDivided() && !slice.hasSubPartitioning();

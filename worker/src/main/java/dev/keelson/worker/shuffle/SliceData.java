@@ -60,6 +60,10 @@ public final class SliceData {
     return partitions.getRangeCount() > 0;
   }
 
+  boolean hasDuplicateRows() {
+    return duplicateRows != null;
+  }
+
   /**
    * Returns a consumer of the decoded chunks that passes each map's rows once to {@code output}.
    */
