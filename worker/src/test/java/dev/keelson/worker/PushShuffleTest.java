@@ -215,6 +215,26 @@ class PushShuffleTest {
   }
 
   @Test
+  void dividesCoarseRunsWithoutTheSources() throws Exception {
+    Subscription coarse = createSubscription(JOB, 2).build();
+    Subscription fine = createSubscription(JOB, 8).setId(1).setPartitionStart(1).build();
+    try (TestWorkers workers = startOwner(coarse)) {
+      assertThat(workers.leader.waitForSubscription(coarse)).isEqualTo(COMPLETE);
+      workers.sendCommand(0, BatchCommand.newBuilder().addReleases(TestStages.MAP_STAGE));
+
+      workers.sendCommand(
+          1,
+          BatchCommand.newBuilder()
+              .addSubscriptions(fine)
+              .addRunReleases(
+                  RunRelease.newBuilder().setStage(TestStages.MAP_STAGE).setPartition(1)));
+
+      assertThat(workers.leader.waitForSubscription(fine)).isEqualTo(COMPLETE);
+      assertReadsRange(workers, 1, JOB, 8, 9, 14, List.of(1));
+    }
+  }
+
+  @Test
   void failsASubscriptionThatExceedsItsSizeOrCannotBeWritten() throws Exception {
     Subscription tooSmall = createSubscription(JOB, 4).setMaxByteCount(1000).build();
     Subscription unwritable = createSubscription(JOB, 4).setId(1).build();

@@ -36,12 +36,12 @@ final class OwnerChooser {
    * @param preferredOwners returns the worker that has a partition's other input, or null
    */
   SortedMap<Integer, List<ScheduledWorker>> chooseOwners(
+      PushedExchange exchange,
       List<Integer> partitions,
-      long partitionBytes,
       IntFunction<@Nullable ScheduledWorker> preferredOwners) {
     long requiredBytes =
         MIN_FREE_SPACE_FACTOR
-            * partitionBytes
+            * (exchange.estimateBytes() / exchange.write.getPartitionCount())
             * Math.ceilDiv(partitions.size(), Math.max(1, workers.getUsableWorkers().size()));
     List<ScheduledWorker> candidates =
         workers.getUsableWorkers().stream()
@@ -62,7 +62,11 @@ final class OwnerChooser {
       }
     }
     if (unplacedPartitions.size() >= candidates.size()) {
-      divideByCapacity(unplacedPartitions, candidates, owners);
+      List<ScheduledWorker> futureReaders = new ArrayList<>(candidates);
+      if (!exchange.producer.isFinished()) {
+        workers.getWorkers().stream().filter(OwnerChooser::mayBePaused).forEach(futureReaders::add);
+      }
+      divideByCapacity(exchange.producer, unplacedPartitions, futureReaders, owners);
     } else {
       int shardCount = Math.clamp(candidates.size() / partitions.size(), 1, MAX_SHARD_COUNT);
       for (int partition : unplacedPartitions) {
@@ -72,8 +76,20 @@ final class OwnerChooser {
     return owners;
   }
 
+  /**
+   * Without partitions, such a worker would fetch all its input from other owners once it is back.
+   */
+  private static boolean mayBePaused(ScheduledWorker worker) {
+    return !worker.isAlive()
+        && !worker.hasEnded
+        && !worker.isReserved
+        && !worker.status.isLeaving()
+        && !worker.status.isExcluded();
+  }
+
   /** Gives each worker consecutive partitions, which it fetches with one read per source. */
   private static void divideByCapacity(
+      ScheduledStage producer,
       List<Integer> partitions,
       List<ScheduledWorker> candidates,
       SortedMap<Integer, List<ScheduledWorker>> owners) {
@@ -83,7 +99,7 @@ final class OwnerChooser {
             Comparator.<ScheduledWorker>comparingDouble(
                     worker ->
                         (counts.count(worker) + 0.5)
-                            * worker.speed.getSlowdown()
+                            * estimateSlowdown(worker, producer)
                             / worker.getSlotCount())
                 .thenComparingInt(worker -> worker.index));
     queue.addAll(candidates);
@@ -98,6 +114,17 @@ final class OwnerChooser {
         owners.put(remaining.next(), List.of(worker));
       }
     }
+  }
+
+  /**
+   * Each range that a faster worker takes over crosses the network twice, so the first shuffle of a
+   * job must not wait for the speeds of a finished stage. Maps that wait for storage show no speed.
+   */
+  private static double estimateSlowdown(ScheduledWorker worker, ScheduledStage producer) {
+    WorkerSpeed.Sample sample = producer.readsAhead ? null : producer.speedSamples.get(worker);
+    return sample == null
+        ? worker.speed.getSlowdown()
+        : worker.speed.estimateSlowdown(sample, producer.getMeanTaskSeconds());
   }
 
   /** The round-robin order continues across exchanges, so the levels of a recovery spread out. */

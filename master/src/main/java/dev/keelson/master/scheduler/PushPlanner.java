@@ -24,10 +24,10 @@ import org.jspecify.annotations.Nullable;
  * sources, and the rules for lost maps and broken paths apply to them as to any task.
  */
 final class PushPlanner {
-  /** Sizes are extrapolated from at least this many finished maps per slot, or from a quarter. */
-  private static final int MIN_SAMPLED_MAPS_PER_SLOT = 2;
-
-  private static final double MAX_SAMPLED_SHARE = 0.25;
+  // Sizes and speeds are extrapolated from the maps that have finished when their outputs fill this
+  // share of the task memory, and so are still in the page caches, or else from this share of them.
+  private static final double MAX_SAMPLED_MEMORY_SHARE = 0.5;
+  private static final double MAX_SAMPLED_MAP_SHARE = 0.25;
 
   // With no other work left, a transfer is overdue after this time, plus a multiple of the longest
   // one that has finished.
@@ -84,19 +84,17 @@ final class PushPlanner {
   private boolean exceedsMemory(PushedExchange exchange) {
     return hasSizeEstimate(exchange)
         && hasEnoughPartitions(exchange)
-        && exchange.estimateBytes()
-            >= workers.getUsableWorkers().stream()
-                .mapToLong(worker -> worker.status.descriptor().getTaskMemoryBytes())
-                .sum();
+        && exchange.estimateBytes() >= workers.getTaskMemoryBytes();
   }
 
   private boolean hasSizeEstimate(PushedExchange exchange) {
     ScheduledStage producer = exchange.producer;
+    int finishedCount = producer.statistics.getFinishedTaskCount();
     return producer.outputs.countUnavailableOutputs() == 0
-        || producer.statistics.getFinishedTaskCount()
-            >= Math.min(
-                MIN_SAMPLED_MAPS_PER_SLOT * workers.getSlotCount(),
-                MAX_SAMPLED_SHARE * producer.tasks.length);
+        || finishedCount >= MAX_SAMPLED_MAP_SHARE * producer.tasks.length
+        || (finishedCount >= workers.getSlotCount()
+            && producer.statistics.getByteCount(exchange.id)
+                >= MAX_SAMPLED_MEMORY_SHARE * workers.getTaskMemoryBytes());
   }
 
   /** With fewer partitions than workers, most rows would cross the network twice. */
@@ -157,10 +155,7 @@ final class PushPlanner {
       boolean isRecovery,
       IntFunction<@Nullable ScheduledWorker> preferredOwners) {
     SortedMap<Integer, List<ScheduledWorker>> owners =
-        ownerChooser.chooseOwners(
-            partitions,
-            exchange.estimateBytes() / exchange.write.getPartitionCount(),
-            preferredOwners);
+        ownerChooser.chooseOwners(exchange, partitions, preferredOwners);
     subscriptions.startSubscriptions(exchange, owners, subPartitionCount, isRecovery);
     return !owners.isEmpty();
   }
@@ -187,8 +182,11 @@ final class PushPlanner {
   }
 
   private static boolean needsRuns(PushedInput reader, Ownership ownership, int partition) {
-    return reader.isFineEnough(ownership)
-        && (ownership.isComplete() || reader.findUsableOwnership(partition) == null)
+    boolean isReplaced =
+        reader.isFineEnough(ownership)
+            ? !ownership.isComplete() && reader.findUsableOwnership(partition) != null
+            : !ownership.equals(reader.findCoarseOwnership(partition));
+    return !isReplaced
         && reader.tasksByPartition.get(partition).stream().anyMatch(ScheduledTask::isOutstanding);
   }
 
@@ -280,6 +278,9 @@ final class PushPlanner {
       }
       hasSuspectOwner |= !ownership.listOwners().stream().allMatch(ScheduledWorker::isAlive);
     }
+    if (input.findCoarseOwnership(partition) instanceof Ownership coarse && !coarse.isComplete()) {
+      return coarse.isOverdue ? Route.SOURCES : Route.OWNERS;
+    }
     if (input.routesByPartition.get(partition) == Route.SOURCES) {
       return Route.SOURCES;
     }
@@ -298,8 +299,14 @@ final class PushPlanner {
     return isWorthOwning ? null : Route.SOURCES;
   }
 
-  /** Returns the worker with the stored rows or the runs that the partition is joined with. */
+  /**
+   * Returns the worker with coarser runs of the partition, or with the stored rows or the runs that
+   * it is joined with.
+   */
   private static @Nullable ScheduledWorker findInputHolder(PushedInput input, int partition) {
+    if (input.findCoarseOwnership(partition) instanceof Ownership coarse) {
+      return coarse.listOwners().getFirst();
+    }
     Multiset<ScheduledWorker> holders = HashMultiset.create();
     for (ScheduledTask task : input.tasksByPartition.get(partition)) {
       if (ReadyTasks.findForwardedInputHolder(task) instanceof ScheduledWorker holder) {

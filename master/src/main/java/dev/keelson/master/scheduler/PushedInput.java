@@ -5,6 +5,7 @@ import com.google.common.collect.MultimapBuilder;
 import dev.keelson.protocol.plan.ExchangeSlice;
 import dev.keelson.protocol.plan.SubPartitioning;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -62,6 +63,21 @@ final class PushedInput {
 
   boolean isFineEnough(Ownership ownership) {
     return ownership.getSubPartitionCount() >= subPartitionCount;
+  }
+
+  /**
+   * Returns the one owner whose runs of {@code partition} have too few sub-partitions, unless it
+   * has a successor. A further subscription makes that worker divide its runs instead of fetching
+   * again.
+   */
+  @Nullable Ownership findCoarseOwnership(int partition) {
+    List<Ownership> ownerships = exchange.getOwnerships(partition);
+    return ownerships.stream().anyMatch(this::isFineEnough)
+        ? null
+        : ownerships.stream()
+            .filter(ownership -> ownership.isReachable() && ownership.getShards().size() == 1)
+            .findFirst()
+            .orElse(null);
   }
 
   /** Returns the owners from which the tasks can read {@code partition} now, if any. */

@@ -180,16 +180,15 @@ final class ResultRecorder {
 
   private static void recordSpeed(ScheduledTask task, ScheduledStage.ReportedResult reported) {
     ScheduledStage stage = task.stage;
-    // The run time of such a task depends on the external system more than on the worker.
-    if (stage.hasScans || stage.hasSinks) {
-      return;
-    }
     stage
         .speedSamples
         .computeIfAbsent(reported.copy().worker(), worker -> new WorkerSpeed.Sample(worker.speed))
         .addTask(reported.result().getRunTimeMicros() / 1e6, stage.getRelativeSize(task));
     if (stage.isFinished()) {
-      WorkerSpeed.recordStage(stage.speedSamples.values());
+      // The run time of such a task may depend on the external system more than on the worker.
+      if (!stage.hasScans && !stage.hasSinks) {
+        WorkerSpeed.recordStage(stage.speedSamples.values());
+      }
       stage.speedSamples.clear();
     }
   }

@@ -29,6 +29,7 @@ final class WorkerPool {
   private final WorkerLossRate lossRate = new WorkerLossRate();
   private Set<String> streamWorkerIds = Set.of();
   private int slotCount;
+  private long taskMemoryBytes;
   private int cursor;
   // Increases with every change of which workers run tasks or serve outputs.
   private long version;
@@ -81,6 +82,12 @@ final class WorkerPool {
   int getSlotCount() {
     refreshIndexes();
     return slotCount;
+  }
+
+  /** Returns the sum over the workers that can run tasks. */
+  long getTaskMemoryBytes() {
+    refreshIndexes();
+    return taskMemoryBytes;
   }
 
   /** Returns a copy of the workers that can run tasks and have a short queue or an idle slot. */
@@ -212,10 +219,12 @@ final class WorkerPool {
     indexedVersion = version;
     usableWorkers.clear();
     slotCount = 0;
+    taskMemoryBytes = 0;
     for (ScheduledWorker worker : workers.values()) {
       if (worker.canRunTasks()) {
         usableWorkers.add(worker);
         slotCount += worker.getSlotCount();
+        taskMemoryBytes += worker.status.descriptor().getTaskMemoryBytes();
       }
       recordLoadChange(worker);
     }

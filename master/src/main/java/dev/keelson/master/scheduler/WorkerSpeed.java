@@ -47,6 +47,16 @@ final class WorkerSpeed {
     return (actualSeconds + PRIOR_SECONDS) / (expectedSeconds + PRIOR_SECONDS);
   }
 
+  /**
+   * Returns {@link #getSlowdown} with the tasks that the worker has finished of a running stage.
+   *
+   * @param meanTaskSeconds the mean run time of that stage's tasks on all workers
+   */
+  double estimateSlowdown(Sample sample, double meanTaskSeconds) {
+    return (actualSeconds + sample.runSeconds + PRIOR_SECONDS)
+        / (expectedSeconds + meanTaskSeconds * sample.relativeSize + PRIOR_SECONDS);
+  }
+
   private void addTime(double newActualSeconds, double newExpectedSeconds) {
     double decay = HISTORY_SECONDS / (HISTORY_SECONDS + newExpectedSeconds);
     actualSeconds = decay * actualSeconds + newActualSeconds;

@@ -62,6 +62,30 @@ class PushSimulationTest {
   }
 
   @Test
+  void givesFasterWorkersMorePartitions() {
+    cluster.hosts.subList(0, WORKER_COUNT / 2).forEach(host -> host.slowdownFactor = 2);
+
+    cluster.waitForSuccess(submitJob());
+
+    assertThat(metrics.remoteRunReadCount).isLessThan(2 * TASK_COUNT / 12);
+  }
+
+  /** The partitions are small enough for eight sub-partitions, but the tasks read sixteen. */
+  @Test
+  void keepsTheOwnersIfTheReaderNeedsMoreSubPartitions() {
+    SimulatedJob job = submitJob(TASK_COUNT * 2, 8_000_000);
+    cluster.waitForProgress(job, 0.2);
+    List<Integer> partitionCounts =
+        cluster.hosts.stream().map(PushSimulationTest::countPartitions).toList();
+
+    cluster.waitUntil(() -> metrics.localRunReadCount > 0);
+
+    assertThat(metrics.subscriptionCount).isEqualTo(2 * WORKER_COUNT);
+    assertThat(cluster.hosts).map(PushSimulationTest::countPartitions).isEqualTo(partitionCounts);
+    cluster.waitForSuccess(job);
+  }
+
+  @Test
   void readsTheSourcesIfAnOwnerHangs() {
     cluster.hosts.getFirst().worker.owner.isHung = true;
     SimulatedJob job = submitJob();
@@ -165,12 +189,16 @@ class PushSimulationTest {
   }
 
   private SimulatedJob submitJob() {
+    return submitJob(TASK_COUNT, 30_000_000);
+  }
+
+  private SimulatedJob submitJob(int taskCount, long outputBytes) {
     JobShape shape = new JobShape();
     shape.hasHashedRanges = true;
-    int scans = shape.addStage(TASK_COUNT, TASK_MILLIS, 30_000_000);
-    int unique = shape.addStage(TASK_COUNT, TASK_MILLIS, 30_000_000, JobShape.ranges(scans));
-    int ordered = shape.addStage(TASK_COUNT, TASK_MILLIS, 30_000_000, JobShape.ranges(unique));
-    shape.addStage(TASK_COUNT, TASK_MILLIS, 0, JobShape.forward(ordered));
+    int scans = shape.addStage(taskCount, TASK_MILLIS, outputBytes);
+    int unique = shape.addStage(taskCount, TASK_MILLIS, outputBytes, JobShape.ranges(scans));
+    int ordered = shape.addStage(taskCount, TASK_MILLIS, outputBytes, JobShape.ranges(unique));
+    shape.addStage(taskCount, TASK_MILLIS, 0, JobShape.forward(ordered));
     return cluster.submitJob(shape, OPTIONS);
   }
 }

@@ -15,6 +15,7 @@ import dev.keelson.worker.shuffle.RetainedData;
 import dev.keelson.worker.shuffle.ShuffleFetcher;
 import dev.keelson.worker.shuffle.SliceData;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -94,9 +95,7 @@ public final class OwnedPartitions implements AutoCloseable {
   /** Applies the subscriptions, the progress and the releases of {@code command}. */
   public void handleCommand(BatchCommand command) {
     for (Subscription subscription : command.getSubscriptionsList()) {
-      Path pathPrefix = services.temporaryDirectory().resolve("run-" + ++subscriptionCount);
-      SubscribedRuns runs = new SubscribedRuns(subscription, pathPrefix, deletionExecutor);
-      subscribers.add(new Subscriber(context, subscription, runs));
+      addSubscriber(subscription);
     }
     for (MapProgress progress : command.getMapProgressList()) {
       subscribers.stream()
@@ -104,6 +103,27 @@ public final class OwnedPartitions implements AutoCloseable {
           .forEach(subscriber -> subscriber.recordProgress(progress));
     }
     command.getRunReleasesList().forEach(this::releasePartition);
+  }
+
+  private void addSubscriber(Subscription subscription) {
+    Path pathPrefix = services.temporaryDirectory().resolve("run-" + ++subscriptionCount);
+    Subscriber subscriber =
+        new Subscriber(
+            context, subscription, new SubscribedRuns(subscription, pathPrefix, deletionExecutor));
+    List<RetainedData> ownedPartitions = new ArrayList<>();
+    for (int partition : subscriber.getRuns().getRunsByPartition().keySet()) {
+      subscribers.stream()
+          .map(other -> other.getRuns().readPartition(subscription, partition))
+          .filter(Objects::nonNull)
+          .findFirst()
+          .ifPresent(ownedPartitions::add);
+    }
+    subscribers.add(subscriber);
+    if (ownedPartitions.size() == subscriber.getRuns().getRunsByPartition().size()) {
+      subscriber.divideRuns(ownedPartitions);
+    } else {
+      ownedPartitions.forEach(RetainedData::releaseData);
+    }
   }
 
   private void releasePartition(RunRelease release) {

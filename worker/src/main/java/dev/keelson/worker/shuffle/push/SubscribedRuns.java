@@ -89,6 +89,21 @@ final class SubscribedRuns {
     return new RetainedData(data, runs::releaseRuns);
   }
 
+  /** Returns all rows that {@code other} needs of {@code partition}, or null. */
+  @Nullable RetainedData readPartition(Subscription other, int partition) {
+    if (other.getMapStart() != subscription.getMapStart()
+        || other.getMapEnd() != subscription.getMapEnd()) {
+      return null;
+    }
+    return readRuns(
+        SliceRead.newBuilder()
+            .setStage(other.getStage())
+            .setNodeIndex(other.getNodeIndex())
+            .setPartitionStart(partition)
+            .setPartitionEnd(partition + 1)
+            .build());
+  }
+
   private boolean canAnswer(SliceRead read) {
     SubPartitioning stored = subscription.getSubPartitioning();
     SubPartitioning requested = read.getSubPartitioning();

@@ -6,6 +6,7 @@ import dev.keelson.protocol.control.SubscriptionStatus;
 import dev.keelson.protocol.control.SubscriptionStatus.State;
 import dev.keelson.worker.runtime.WorkerServices;
 import dev.keelson.worker.shuffle.ExchangeInput;
+import dev.keelson.worker.shuffle.RetainedData;
 import dev.keelson.worker.shuffle.ShuffleFetcher;
 import dev.keelson.worker.shuffle.SliceData;
 import java.time.Duration;
@@ -13,12 +14,12 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -245,24 +246,56 @@ final class Subscriber {
     long byteCount = batchBytes;
     batch.clear();
     batchBytes = 0;
-    writingBatchCount++;
     writingBytes += byteCount;
     responses.forEach(response -> openInputs.remove(response.input()));
+    writePartitions(
+        index -> responses.stream().map(response -> response.data().selectRows(index)).toList(),
+        () -> {
+          responses.forEach(response -> context.fetcher().closeInput(response.input()));
+          writingBytes -= byteCount;
+        });
+  }
+
+  /**
+   * Takes all rows from other runs on this worker, instead of from the sources.
+   *
+   * @param partitions for each partition, exactly the subscription's maps
+   */
+  void divideRuns(List<RetainedData> partitions) {
+    missingMaps.clear();
+    writePartitions(
+        index -> List.of(partitions.get(index).data()),
+        () -> partitions.forEach(RetainedData::releaseData));
+  }
+
+  /**
+   * Writes one batch.
+   *
+   * @param pieces returns the blocks of a partition, which is counted from the subscription's first
+   * @param releaseAction runs when all writes have ended
+   */
+  private void writePartitions(IntFunction<List<SliceData>> pieces, Runnable releaseAction) {
+    writingBatchCount++;
     List<CompletableFuture<Void>> writes = new ArrayList<>();
-    for (Map.Entry<Integer, PartitionRuns> entry : runs.getRunsByPartition().entrySet()) {
-      int index = entry.getKey() - subscription.getPartitionStart();
-      List<SliceData> pieces =
-          responses.stream().map(response -> response.data().selectRows(index)).toList();
-      writes.add(
-          context
-              .scatterPool()
-              .writePieces(
-                  subscription, entry.getKey(), entry.getValue(), pieces, this::recordWrite));
-    }
+    runs.getRunsByPartition()
+        .forEach(
+            (partition, target) ->
+                writes.add(
+                    context
+                        .scatterPool()
+                        .writePieces(
+                            subscription,
+                            partition,
+                            target,
+                            pieces.apply(partition - subscription.getPartitionStart()),
+                            this::recordWrite)));
     var _ =
         CompletableFuture.allOf(writes.toArray(CompletableFuture<?>[]::new))
             .whenCompleteAsync(
-                (_, failure) -> finishBatch(responses, byteCount, failure),
+                (_, failure) -> {
+                  releaseAction.run();
+                  finishBatch(failure);
+                },
                 context.services().eventLoop());
   }
 
@@ -274,10 +307,8 @@ final class Subscriber {
     hasProgressed = true;
   }
 
-  private void finishBatch(List<Response> responses, long byteCount, @Nullable Throwable failure) {
-    responses.forEach(response -> context.fetcher().closeInput(response.input()));
+  private void finishBatch(@Nullable Throwable failure) {
     writingBatchCount--;
-    writingBytes -= byteCount;
     if (failure != null) {
       failSubscription(String.valueOf(failure.getCause()));
     } else {
