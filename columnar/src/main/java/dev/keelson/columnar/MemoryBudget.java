@@ -61,6 +61,11 @@ public record MemoryBudget(long heapBytes) {
     return heapBytes / 512;
   }
 
+  /** Returns how many uncached chunks the page cache remembers, at about 150 bytes each. */
+  public long getPageCacheHistoryCount() {
+    return heapBytes / 65_536;
+  }
+
   /** Returns the direct memory for shuffle writers. The network buffers need the rest of it. */
   public long getShuffleWriteBufferBytes() {
     return Math.min(heapBytes / 64, 256L << 20);

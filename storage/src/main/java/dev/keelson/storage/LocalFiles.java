@@ -69,6 +69,15 @@ public final class LocalFiles {
     }
   }
 
+  /**
+   * Returns attributes that tell a local file from a successor with the same length and
+   * modification time, and that also change with its permissions. It returns none if there is no
+   * such file.
+   */
+  public static Map<String, Object> readChangeAttributes(String uri) {
+    return readUnixAttributes(uri, "ino,ctime");
+  }
+
   /** Makes the entries of {@code directory} durable. */
   public static void syncDirectory(Path directory) throws IOException {
     try (FileChannel channel = FileChannel.open(directory, StandardOpenOption.READ)) {

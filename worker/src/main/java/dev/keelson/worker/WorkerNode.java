@@ -172,6 +172,7 @@ public final class WorkerNode implements AutoCloseable {
                   this::addMetrics));
     }
     services.eventLoop().scheduleRepeatedly(IDLE_BUFFER_TIMEOUT, BufferPool::evictIdleBuffers);
+    WorkerPageCache.startCache(services);
     session.startSession(new ControlHandler());
   }
 
@@ -227,6 +228,7 @@ public final class WorkerNode implements AutoCloseable {
         "keelson_worker_task_memory_limit_bytes",
         "Operator memory of all slots",
         services.memoryManager().getCapacityBytes());
+    WorkerPageCache.addMetrics(page);
     batchRuntime.addMetrics(page);
   }
 

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +42,7 @@ public final class MemoryManager {
   private final List<TaskMemory> batchTasks = new ArrayList<>();
   private final List<TaskMemory> streamTasks = new ArrayList<>();
   private long reservedBytes;
+  private LongConsumer idleBytesListener = _ -> {};
 
   /** Creates a manager that keeps a quarter of {@code capacityBytes} for unspillable memory. */
   public MemoryManager(long capacityBytes, int slotCount) {
@@ -78,6 +80,16 @@ public final class MemoryManager {
     jobWeights = weightsByJobId;
   }
 
+  /**
+   * Lends the spillable memory that nobody has reserved to a cache. {@code listener} gets its size
+   * now and at each change, under this manager's monitor, and must have freed any excess when it
+   * returns. The cache thus never makes an operator spill or wait.
+   */
+  public synchronized void setIdleBytesListener(LongConsumer listener) {
+    idleBytesListener = listener;
+    addReservedBytes(0);
+  }
+
   public TaskMemory createTaskMemory(TaskKind kind) {
     return createTaskMemory(kind, "");
   }
@@ -108,6 +120,7 @@ public final class MemoryManager {
 
   synchronized void addReservedBytes(long growthBytes) {
     reservedBytes += growthBytes;
+    idleBytesListener.accept(Math.max(0, spillLimitBytes - reservedBytes));
   }
 
   /** Returns the spillable memory that the shared reservations may add to what they hold. */

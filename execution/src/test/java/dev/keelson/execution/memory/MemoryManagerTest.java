@@ -7,6 +7,7 @@ import dev.keelson.columnar.MemoryReservation;
 import dev.keelson.execution.memory.MemoryManager.TaskKind;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -21,6 +22,22 @@ class MemoryManagerTest {
       byteCount++;
     }
     return byteCount;
+  }
+
+  @Test
+  void lendsOnlyUnreservedSpillableMemory() {
+    AtomicLong idleBytes = new AtomicLong();
+    manager.setIdleBytesListener(idleBytes::set);
+    assertThat(idleBytes).hasValue(3200);
+
+    try (MemoryReservation reservation =
+        manager.createTaskMemory(TaskKind.BATCH).createReservation("Test")) {
+      assertThat(reservation.tryResize(1000)).isTrue();
+      assertThat(idleBytes).hasValue(2200);
+      reservation.resize(3500);
+      assertThat(idleBytes).hasValue(0);
+    }
+    assertThat(idleBytes).hasValue(3200);
   }
 
   @Test

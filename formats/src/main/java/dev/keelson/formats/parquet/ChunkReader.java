@@ -7,25 +7,18 @@ import dev.keelson.columnar.BytesColumn;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
-import dev.keelson.formats.io.BufferPool;
-import dev.keelson.formats.io.RangeInput;
 import dev.keelson.formats.parquet.encoding.DictionaryDecoder;
 import dev.keelson.formats.parquet.encoding.HybridDecoder;
 import dev.keelson.formats.parquet.encoding.PageInput;
 import dev.keelson.formats.parquet.encoding.Selection;
 import dev.keelson.formats.parquet.encoding.ValueDecoder;
-import java.io.IOException;
-import java.util.function.IntConsumer;
 import java.util.function.UnaryOperator;
-import java.util.zip.CRC32;
 import org.apache.parquet.format.ColumnMetaData;
-import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.DataPageHeader;
 import org.apache.parquet.format.DataPageHeaderV2;
 import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.Type;
-import org.apache.parquet.format.Util;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,11 +28,9 @@ import org.jspecify.annotations.Nullable;
 final class ChunkReader implements AutoCloseable {
 
   private final SchemaNode leaf;
-  private final CompressionCodec codec;
   private final UnaryOperator<Column> converter;
-  private final RangeInput input;
-  private final IntConsumer pageReserver;
-  private byte[] pageBuffer = BufferPool.EMPTY_BUFFER;
+  private final PageSource pages;
+  private final Runnable pageListener;
   private @Nullable Column dictionary;
   private @Nullable Page page;
   private @Nullable ValueDecoder valueDecoder;
@@ -54,22 +45,20 @@ final class ChunkReader implements AutoCloseable {
       PageInput values) {}
 
   /**
-   * Takes ownership of {@code input}, which has the bytes of {@code chunk}. {@code pageReserver}
-   * gets the size of each page buffer before its allocation, and 0 after each page is read, which
-   * may have raised {@link #getRetainedBytes}.
+   * Takes ownership of {@code pages}, which are those of {@code chunk}. {@code pageListener} runs
+   * after each page is read, which may have raised {@link #getRetainedBytes}.
    */
   ChunkReader(
-      RangeInput input,
+      PageSource pages,
       ColumnMetaData chunk,
       SchemaNode leaf,
       LeafType type,
-      IntConsumer pageReserver) {
-    this.pageReserver = pageReserver;
+      Runnable pageListener) {
+    this.pageListener = pageListener;
     this.leaf = leaf;
-    this.codec = requireNonNull(chunk.getCodec());
     this.converter = type.converter();
     this.unopenedEntryCount = chunk.getNum_values();
-    this.input = input;
+    this.pages = pages;
   }
 
   @Nullable Column getDictionary() {
@@ -81,9 +70,7 @@ final class ChunkReader implements AutoCloseable {
   }
 
   long getRetainedBytes() {
-    return (long) pageBuffer.length
-        + input.getRetainedBytes()
-        + (dictionary == null ? 0 : dictionary.getRetainedBytes());
+    return pages.getRetainedBytes() + (dictionary == null ? 0 : dictionary.getRetainedBytes());
   }
 
   /** Estimates the size of the remaining entries once they are copied into nested values. */
@@ -115,7 +102,7 @@ final class ChunkReader implements AutoCloseable {
 
   /** Issues the first storage request. */
   void prefetchBytes() {
-    input.prefetchBytes((int) Math.min(1, input.getRemainingBytes()));
+    pages.prefetchBytes();
   }
 
   /** Starts a run of 1 to {@code maxCount} entries of {@link #getPage} and returns its length. */
@@ -137,10 +124,10 @@ final class ChunkReader implements AutoCloseable {
     while (skipCount > 0 && skipCount >= remainingEntryCount) {
       skipCount -= remainingEntryCount;
       remainingEntryCount = 0;
-      PageHeader header = readHeader();
+      PageHeader header = pages.readHeader();
       int pageEntryCount = getEntryCount(header);
       if (pageEntryCount > 0 && pageEntryCount <= Math.min(skipCount, unopenedEntryCount)) {
-        input.consumeBytes(header.getCompressed_page_size());
+        pages.skipBody(header);
         unopenedEntryCount -= pageEntryCount;
         skipCount -= pageEntryCount;
       } else {
@@ -186,7 +173,7 @@ final class ChunkReader implements AutoCloseable {
 
   private void openNonEmptyPage() {
     while (remainingEntryCount == 0) {
-      readPage(readHeader());
+      readPage(pages.readHeader());
     }
   }
 
@@ -203,9 +190,7 @@ final class ChunkReader implements AutoCloseable {
 
   @Override
   public void close() {
-    input.close();
-    BufferPool.releaseBuffer(pageBuffer);
-    pageBuffer = BufferPool.EMPTY_BUFFER;
+    pages.close();
   }
 
   private ValueDecoder createValueDecoder(Page dataPage) {
@@ -233,48 +218,21 @@ final class ChunkReader implements AutoCloseable {
   }
 
   private void readPage(PageHeader header) {
-    int size = header.getCompressed_page_size();
-    int offset = input.consumeBytes(size);
-    if (header.isSetCrc()) {
-      CRC32 checksum = new CRC32();
-      checksum.update(input.getBuffer(), offset, size);
-      if ((int) checksum.getValue() != header.getCrc()) {
-        throw PageInput.createFormatError("a page does not match its checksum");
-      }
-    }
-    PageInput body = new PageInput(input.getBuffer(), offset, size);
-    int length = header.getUncompressed_page_size();
+    // The previous page's buffer can be collected before a larger one is allocated.
+    page = null;
+    valueDecoder = null;
+    PageSource.PageBody body = pages.readBody(header);
     if (header.isSetDictionary_page_header()) {
       int entryCount = requireNonNull(header.getDictionary_page_header()).getNum_values();
-      dictionary =
-          DictionaryDecoder.prepareDictionary(decodePlain(decompress(body, length), entryCount));
+      dictionary = DictionaryDecoder.prepareDictionary(decodePlain(body.content(), entryCount));
       // The pages of indexes that follow are much smaller.
-      BufferPool.releaseBuffer(pageBuffer);
-      pageBuffer = BufferPool.EMPTY_BUFFER;
+      pages.releaseBody();
     } else if (header.isSetData_page_header()) {
-      openPage(requireNonNull(header.getData_page_header()), decompress(body, length));
-      if (codec != CompressionCodec.UNCOMPRESSED && input.getRemainingBytes() == 0) {
-        // Lets the next column use the buffer, when each chunk is one large page.
-        input.close();
-      }
+      openPage(requireNonNull(header.getData_page_header()), body.content());
     } else if (header.isSetData_page_header_v2()) {
-      openPage(requireNonNull(header.getData_page_header_v2()), body, length);
+      openPage(requireNonNull(header.getData_page_header_v2()), body);
     }
-    pageReserver.accept(0);
-  }
-
-  private PageHeader readHeader() {
-    if (input.getRemainingBytes() == 0) {
-      throw PageInput.createFormatError(
-          "the column chunk has fewer values than its metadata declares");
-    }
-    try {
-      return Util.readPageHeader(input);
-    } catch (KeelsonException e) {
-      throw e;
-    } catch (IOException | RuntimeException e) {
-      throw PageInput.createFormatError("a page header is invalid: " + e.getMessage());
-    }
+    pageListener.run();
   }
 
   private void openPage(DataPageHeader header, PageInput body) {
@@ -290,18 +248,13 @@ final class ChunkReader implements AutoCloseable {
         body);
   }
 
-  private void openPage(DataPageHeaderV2 header, PageInput body, int length) {
-    PageInput repetitionLevels = body.consumeSection(header.getRepetition_levels_byte_length());
-    PageInput definitionLevels = body.consumeSection(header.getDefinition_levels_byte_length());
-    int valueBytes =
-        length - repetitionLevels.getRemainingBytes() - definitionLevels.getRemainingBytes();
-    PageInput values = header.isIs_compressed() ? decompress(body, valueBytes) : body;
+  private void openPage(DataPageHeaderV2 header, PageSource.PageBody body) {
     setPage(
         header.getNum_values(),
-        repetitionLevels,
-        definitionLevels,
+        body.levels().consumeSection(header.getRepetition_levels_byte_length()),
+        body.levels().consumeSection(header.getDefinition_levels_byte_length()),
         requireNonNull(header.getEncoding()),
-        values);
+        body.content());
   }
 
   private void setPage(
@@ -316,7 +269,6 @@ final class ChunkReader implements AutoCloseable {
     }
     remainingEntryCount = entryCount;
     unopenedEntryCount -= entryCount;
-    valueDecoder = null;
     page =
         new Page(
             HybridDecoder.createForLevels(repetitionLevels, leaf.repetitionLevel()),
@@ -335,21 +287,5 @@ final class ChunkReader implements AutoCloseable {
           ErrorCode.UNSUPPORTED, "level encoding %s is not supported".formatted(encoding));
     }
     return body.consumePrefixedSection();
-  }
-
-  private PageInput decompress(PageInput body, int length) {
-    if (codec == CompressionCodec.UNCOMPRESSED || length == 0) {
-      return body;
-    }
-    if (length < 0 || length > pageBuffer.length) {
-      BufferPool.releaseBuffer(pageBuffer);
-      pageBuffer = BufferPool.EMPTY_BUFFER;
-      page = null;
-      valueDecoder = null;
-      pageReserver.accept(length);
-    }
-    pageBuffer = BufferPool.ensureCapacity(pageBuffer, PageCodecs.getOutputCapacity(codec, length));
-    PageCodecs.decompressPage(codec, body, pageBuffer, length);
-    return new PageInput(pageBuffer, 0, length);
   }
 }

@@ -79,18 +79,23 @@ final class FetchedChunks implements AutoCloseable {
     BackgroundThreads.startTask("parquet-fetch", buffers);
   }
 
-  /** Waits for the fetch. The input is valid until {@link #close}. */
-  RangeInput openChunk(ByteRange chunk) {
-    int index = requests.size() - 1;
-    while (requests.get(index).start() > chunk.start()) {
-      index--;
+  /**
+   * Waits for the fetch, and returns an input that is valid until {@link #close}. Returns null if
+   * the fetch omits {@code range}, because it was cached when the fetch was planned.
+   */
+  @Nullable RangeInput tryOpenRange(ByteRange range) {
+    for (int index = 0; index < requests.size(); index++) {
+      ByteRange request = requests.get(index);
+      if (request.start() <= range.start() && range.end() <= request.end()) {
+        return new RangeInput(
+            store,
+            file,
+            ParallelRequests.getResult(buffers).get(index),
+            (int) (range.start() - request.start()),
+            (int) range.getLength());
+      }
     }
-    return new RangeInput(
-        store,
-        file,
-        ParallelRequests.getResult(buffers).get(index),
-        (int) (chunk.start() - requests.get(index).start()),
-        (int) chunk.getLength());
+    return null;
   }
 
   @Override

@@ -53,13 +53,10 @@ record ParquetFooter(
           .<CacheKey, ParquetFooter>weigher((_, footer) -> footer.byteCount())
           .build();
 
-  /**
-   * A local file's successor can have its length and modification time, but not its change time.
-   */
   private record CacheKey(ObjectMetadata file, Map<String, Object> localAttributes) {}
 
   static ParquetFooter readFooter(ObjectStore store, ObjectMetadata file) {
-    CacheKey key = new CacheKey(file, LocalFiles.readUnixAttributes(file.uri(), "ino,ctime"));
+    CacheKey key = new CacheKey(file, LocalFiles.readChangeAttributes(file.uri()));
     ParquetFooter footer = CACHE.getIfPresent(key);
     if (footer == null) {
       footer = parseFooter(file, readFooterBytes(store, file));

@@ -88,7 +88,7 @@ final class ParquetScan implements SplitReader {
       MemoryReservation memory) {
     this.store = store;
     this.reads = reads;
-    this.sequence = new RowGroupSequence(footerReader, reads);
+    this.sequence = new RowGroupSequence(store, footerReader, reads);
     this.validator = validator;
     this.memory = memory;
   }
@@ -108,12 +108,7 @@ final class ParquetScan implements SplitReader {
       validator.accept(entry);
       try (RowGroupReader reader =
           new RowGroupReader(
-              store,
-              entry.footer(),
-              entry.rowGroupIndex(),
-              entry.columns(),
-              group.isFetched ? group.chunks : null,
-              this::reservePages)) {
+              store, entry, group.isFetched ? group.chunks : null, this::reservePages)) {
         emitBatches(entry, reader, consumer);
       }
       if (group.entries.isEmpty()) {
@@ -197,7 +192,7 @@ final class ParquetScan implements SplitReader {
     long byteCount = 0;
     do {
       entries.add(sequence.next());
-      for (ByteRange range : entries.getLast().getChunkRanges()) {
+      for (ByteRange range : entries.getLast().listUncachedChunks()) {
         ranges.add(range);
         byteCount += range.getLength();
       }
@@ -207,7 +202,7 @@ final class ParquetScan implements SplitReader {
     FetchedChunks chunks =
         new FetchedChunks(store, file, ranges, groups.isEmpty() ? null : groups.getLast().chunks);
     if (!sequence.endsFile(entries.getLast())) {
-      chunks.extendInto(sequence.peek().getChunkRanges());
+      chunks.extendInto(sequence.peek().listUncachedChunks());
     }
     groups.add(new Group(entries, chunks));
     return true;

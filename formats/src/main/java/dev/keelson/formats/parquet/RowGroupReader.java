@@ -15,9 +15,11 @@ import dev.keelson.storage.ObjectStore;
 import dev.keelson.storage.ObjectUris;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.Type;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +38,7 @@ final class RowGroupReader implements BatchFilter.ColumnSource, AutoCloseable {
   private final ObjectStore store;
   private final ParquetFooter footer;
   private final int rowGroupIndex;
+  private final PageCache.CachedFile cachedFile;
   private final PageMemory pageMemory;
   private final @Nullable FetchedChunks fetchedChunks;
   private final List<ChunkReader> chunks = new ArrayList<>();
@@ -56,18 +59,17 @@ final class RowGroupReader implements BatchFilter.ColumnSource, AutoCloseable {
   /** Without {@code fetchedChunks}, the reader requests the pages as it needs them. */
   RowGroupReader(
       ObjectStore store,
-      ParquetFooter footer,
-      int rowGroupIndex,
-      List<Field> columns,
+      RowGroupSequence.Entry rowGroup,
       @Nullable FetchedChunks fetchedChunks,
       PageMemory pageMemory) {
     this.pageMemory = pageMemory;
     this.fetchedChunks = fetchedChunks;
     this.store = store;
-    this.columns = columns;
+    this.columns = rowGroup.columns();
     this.consumedRowCounts = new long[columns.size()];
-    this.footer = footer;
-    this.rowGroupIndex = rowGroupIndex;
+    this.footer = rowGroup.footer();
+    this.rowGroupIndex = rowGroup.rowGroupIndex();
+    this.cachedFile = rowGroup.cachedFile();
   }
 
   /** Precedes the first batch. Columns that the file lacks are NULL. */
@@ -198,18 +200,18 @@ final class RowGroupReader implements BatchFilter.ColumnSource, AutoCloseable {
             (long) (share * TOTAL_READ_AHEAD_BYTES),
             MIN_READ_AHEAD_BYTES,
             isRemote ? Integer.MAX_VALUE : MAX_LOCAL_READ_AHEAD_BYTES);
-    ByteRange range = ParquetFooter.getRange(metadata);
-    RangeInput input =
-        fetchedChunks != null
-            ? fetchedChunks.openChunk(range)
-            : new RangeInput(store, footer.file(), range.start(), range.end(), readAheadBytes);
+    CompressionCodec codec = Objects.requireNonNull(metadata.getCodec());
     ChunkReader chunk =
         new ChunkReader(
-            input,
+            new CachingPages(
+                cachedFile,
+                metadata,
+                range ->
+                    new StoredPages(openRange(range, readAheadBytes), codec, this::reservePages)),
             metadata,
             leaf.node(),
             LeafType.resolveLeaf(footer, leaf).addRoundingWarning(leaf.node()),
-            newPageBytes -> pageMemory.reservePages(getRetainedBytes(), newPageBytes));
+            () -> reservePages(0));
     chunks.add(chunk);
     if (leaf.node().getPhysicalType() == Type.BYTE_ARRAY
         && metadata.getTotal_uncompressed_size() > MAX_UNPAGED_CHUNK_BYTES) {
@@ -218,6 +220,17 @@ final class RowGroupReader implements BatchFilter.ColumnSource, AutoCloseable {
       pagedChunks.add(new PagedChunk(readers.size(), chunk, entriesPerRow));
     }
     return chunk;
+  }
+
+  private RangeInput openRange(ByteRange range, int readAheadBytes) {
+    RangeInput fetched = fetchedChunks == null ? null : fetchedChunks.tryOpenRange(range);
+    return fetched != null
+        ? fetched
+        : new RangeInput(store, footer.file(), range.start(), range.end(), readAheadBytes);
+  }
+
+  private void reservePages(int newPageBytes) {
+    pageMemory.reservePages(getRetainedBytes(), newPageBytes);
   }
 
   private <T> T runForColumn(String columnName, long firstRow, Supplier<T> operation) {

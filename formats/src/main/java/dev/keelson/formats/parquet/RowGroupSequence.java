@@ -6,58 +6,58 @@ import dev.keelson.columnar.Field;
 import dev.keelson.formats.FileRead;
 import dev.keelson.formats.io.ParallelRequests;
 import dev.keelson.storage.ObjectMetadata;
+import dev.keelson.storage.ObjectStore;
 import dev.keelson.storage.ObjectUris;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.function.Function;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The row groups of a list of reads, in order. It fetches remote footers ahead of their use. */
 final class RowGroupSequence extends AbstractIterator<RowGroupSequence.Entry> {
   private static final int FOOTER_READ_AHEAD_COUNT = 8;
 
+  private final ObjectStore store;
   private final Function<ObjectMetadata, ParquetFooter> footerReader;
   private final List<FileRead> reads;
-  private final List<ObjectMetadata> files;
-  private final Deque<Future<ParquetFooter>> footers = new ArrayDeque<>();
+  private final Deque<Future<List<Entry>>> openedFiles = new ArrayDeque<>();
   private final Deque<Entry> entries = new ArrayDeque<>();
-  private int nextFileIndex;
   private int nextReadIndex;
   private @Nullable Entry lastEntryOfFile;
 
   /** The {@code columns} of one row group, which belongs to the read at {@code readIndex}. */
-  record Entry(int readIndex, ParquetFooter footer, int rowGroupIndex, List<Field> columns) {
-    List<ByteRange> getChunkRanges() {
-      return footer.getChunks(rowGroupIndex, columns).stream()
-          .map(ParquetFooter::getRange)
+  record Entry(
+      int readIndex,
+      ParquetFooter footer,
+      int rowGroupIndex,
+      List<Field> columns,
+      PageCache.CachedFile cachedFile) {
+    List<ByteRange> listUncachedChunks() {
+      return listChunks(footer, rowGroupIndex, columns)
+          .filter(chunk -> !cachedFile.containsChunk(chunk))
           .toList();
     }
   }
 
-  RowGroupSequence(Function<ObjectMetadata, ParquetFooter> footerReader, List<FileRead> reads) {
+  RowGroupSequence(
+      ObjectStore store,
+      Function<ObjectMetadata, ParquetFooter> footerReader,
+      List<FileRead> reads) {
     this.footerReader = footerReader;
+    this.store = store;
     this.reads = reads;
-    files =
-        IntStream.range(0, reads.size())
-            .filter(this::startsFile)
-            .mapToObj(index -> reads.get(index).file())
-            .toList();
   }
 
   @Override
   protected @Nullable Entry computeNext() {
-    while (entries.isEmpty() && nextReadIndex < reads.size()) {
-      ParquetFooter footer = takeFooter();
-      do {
-        FileRead read = reads.get(nextReadIndex);
-        for (int index : footer.findRowGroups(read.start(), read.end())) {
-          entries.add(new Entry(nextReadIndex, footer, index, read.columns()));
-        }
-      } while (++nextReadIndex < reads.size() && !startsFile(nextReadIndex));
+    while (entries.isEmpty() && (nextReadIndex < reads.size() || !openedFiles.isEmpty())) {
+      openNextFiles();
+      entries.addAll(ParallelRequests.getResult(openedFiles.remove()));
       lastEntryOfFile = entries.peekLast();
     }
     return entries.isEmpty() ? endOfData() : entries.remove();
@@ -70,21 +70,50 @@ final class RowGroupSequence extends AbstractIterator<RowGroupSequence.Entry> {
     return entry.equals(lastEntryOfFile);
   }
 
-  private boolean startsFile(int readIndex) {
-    return readIndex == 0 || !reads.get(readIndex).file().equals(reads.get(readIndex - 1).file());
-  }
-
-  private ParquetFooter takeFooter() {
-    while (footers.size() < FOOTER_READ_AHEAD_COUNT && nextFileIndex < files.size()) {
-      ObjectMetadata file = files.get(nextFileIndex++);
-      FutureTask<ParquetFooter> footer = new FutureTask<>(() -> footerReader.apply(file));
-      footers.add(footer);
+  private void openNextFiles() {
+    while (openedFiles.size() < FOOTER_READ_AHEAD_COUNT && nextReadIndex < reads.size()) {
+      int startIndex = nextReadIndex;
+      ObjectMetadata file = reads.get(startIndex).file();
+      while (nextReadIndex < reads.size() && reads.get(nextReadIndex).file().equals(file)) {
+        nextReadIndex++;
+      }
+      int endIndex = nextReadIndex;
+      FutureTask<List<Entry>> task = new FutureTask<>(() -> openFile(file, startIndex, endIndex));
+      openedFiles.add(task);
       if (ObjectUris.isFileUri(file.uri())) {
-        footer.run();
+        task.run();
         break;
       }
-      BackgroundThreads.startTask("parquet-footer", footer);
+      BackgroundThreads.startTask("parquet-footer", task);
     }
-    return ParallelRequests.getResult(footers.remove());
+  }
+
+  /** Returns the row groups of the reads from {@code startIndex} to {@code endIndex}. */
+  private List<Entry> openFile(ObjectMetadata file, int startIndex, int endIndex) {
+    ParquetFooter footer = footerReader.apply(file);
+    PageCache.CachedFile cachedFile =
+        PageCache.getProcessCache()
+            .openFile(
+                store,
+                file,
+                reads.subList(startIndex, endIndex).stream()
+                    .flatMap(
+                        read ->
+                            footer.findRowGroups(read.start(), read.end()).stream()
+                                .flatMap(index -> listChunks(footer, index, read.columns())))
+                    .toList());
+    List<Entry> fileEntries = new ArrayList<>();
+    for (int readIndex = startIndex; readIndex < endIndex; readIndex++) {
+      FileRead read = reads.get(readIndex);
+      for (int index : footer.findRowGroups(read.start(), read.end())) {
+        fileEntries.add(new Entry(readIndex, footer, index, read.columns(), cachedFile));
+      }
+    }
+    return fileEntries;
+  }
+
+  private static Stream<ByteRange> listChunks(
+      ParquetFooter footer, int rowGroupIndex, List<Field> columns) {
+    return footer.getChunks(rowGroupIndex, columns).stream().map(ParquetFooter::getRange);
   }
 }

@@ -21,6 +21,9 @@ final class ScheduledWorker {
   WorkerStatus status;
   // Increases whenever the worker's reported state is discarded, which invalidates its copies.
   int registrationNumber;
+  // The worker's part of the interval from 0 to 1, which the usable workers divide by their slots.
+  double shareStart;
+  double shareEnd;
   // All unfinished attempts.
   final Map<AttemptId, Attempt> attempts = new LinkedHashMap<>();
   // The attempts that run or queue for a slot, in the order of their assignment.

@@ -26,11 +26,13 @@ final class TaskQueue {
   private final LinkedHashMap<ScheduledWorker, Deque<ScheduledTask>> localTasks =
       new LinkedHashMap<>();
   private final RangeQueue ranges;
+  private final ScanQueue scans;
   private int size;
 
   TaskQueue(ScheduledStage stage, AttemptReason reason) {
     this.stage = stage;
     this.reason = reason;
+    this.scans = new ScanQueue(stage.tasks.length);
     this.ranges = new RangeQueue(stage.rangeMembership);
   }
 
@@ -45,6 +47,10 @@ final class TaskQueue {
       OptionalInt partition = stage.inputs.findSharedPartition(task);
       if (partition.isPresent()) {
         ranges.addTask(task, partition.getAsInt());
+        return;
+      }
+      if (stage.hasScans) {
+        scans.addTask(task.index);
         return;
       }
     }
@@ -63,6 +69,9 @@ final class TaskQueue {
   List<ScheduledTask> removeUnplacedTasks() {
     List<ScheduledTask> tasks = new ArrayList<>(unplacedTasks);
     ranges.drainTasks(tasks);
+    while (!scans.isEmpty()) {
+      tasks.add(stage.tasks[scans.removeTask(0, 1)]);
+    }
     unplacedTasks.clear();
     size -= tasks.size();
     return tasks;
@@ -75,7 +84,7 @@ final class TaskQueue {
 
   /** Returns a worker that holds the input of a task, unless some task can run anywhere. */
   @Nullable ScheduledWorker findInputHolder() {
-    return unplacedTasks.isEmpty() && ranges.isEmpty() && !localTasks.isEmpty()
+    return unplacedTasks.isEmpty() && ranges.isEmpty() && scans.isEmpty() && !localTasks.isEmpty()
         ? localTasks.firstEntry().getKey()
         : null;
   }
@@ -92,6 +101,8 @@ final class TaskQueue {
       task = pollLocalTask(worker, true);
     } else if (!unplacedTasks.isEmpty()) {
       task = unplacedTasks.removeFirst();
+    } else if (!scans.isEmpty()) {
+      task = stage.tasks[scans.removeTask(worker.shareStart, worker.shareEnd)];
     } else if (!ranges.isEmpty()) {
       task = ranges.removeTask(worker);
     } else if (allowsRemoteInput && !localTasks.isEmpty() && stage.pushedInputs.hasOwners()) {

@@ -228,5 +228,11 @@ final class WorkerPool {
       }
       recordLoadChange(worker);
     }
+    double precedingSlotCount = 0;
+    for (ScheduledWorker worker : usableWorkers) {
+      worker.shareStart = precedingSlotCount / slotCount;
+      precedingSlotCount += worker.getSlotCount();
+      worker.shareEnd = precedingSlotCount / slotCount;
+    }
   }
 }
