@@ -67,7 +67,6 @@ class PushShuffleTest {
                 .setShardCount(shardCount)
                 .setMapStart(job.mapCount() * owner / shardCount)
                 .setMapEnd(job.mapCount() * (owner + 1) / shardCount)
-                .setMapByteCount(1 << random.nextInt(17, 22))
                 .setIsRecovery(random.nextBoolean())
                 .build());
         workers.sendCommand(owner, BatchCommand.newBuilder().addSubscriptions(shards.getLast()));
@@ -103,7 +102,7 @@ class PushShuffleTest {
   @Test
   void asksASourceOnlyOnceItHasEnoughMaps() throws Exception {
     TestStages job = new TestStages(12, 1000, 2, false);
-    Subscription subscription = createSubscription(job, 4).setMapByteCount(256 << 10).build();
+    Subscription subscription = createSubscription(job, 4).build();
     try (TestWorkers workers = new TestWorkers(directory, 2)) {
       workers.sendCommand(1, BatchCommand.newBuilder().addSubscriptions(subscription));
       for (int map = 0; map < job.mapCount(); map++) {
@@ -127,7 +126,7 @@ class PushShuffleTest {
     try (TestWorkers workers = new TestWorkers(directory, 2)) {
       workers.sendCommand(1, BatchCommand.newBuilder().addSubscriptions(subscription));
       AttemptId firstMap = workers.runMap(0, JOB, 0);
-      announceProgress(workers, 1, JOB, 3);
+      announceProgress(workers, 1, JOB, JOB.mapCount());
       workers.waitForMetric(1, "keelson_shuffle_fetched_bytes_total", 1);
       workers.sendCommand(0, BatchCommand.newBuilder().addRejections(firstMap));
       for (int map = 1; map < JOB.mapCount(); map++) {
@@ -235,12 +234,32 @@ class PushShuffleTest {
   }
 
   @Test
-  void failsASubscriptionThatExceedsItsSizeOrCannotBeWritten() throws Exception {
-    Subscription tooSmall = createSubscription(JOB, 4).setMaxByteCount(1000).build();
-    Subscription unwritable = createSubscription(JOB, 4).setId(1).build();
-    try (TestWorkers workers = startOwner(tooSmall)) {
-      assertThat(workers.leader.waitForSubscription(tooSmall)).isEqualTo(FAILED);
+  void failsASubscriptionThatFarExceedsTheMeanPartition() throws Exception {
+    TestStages job = new TestStages(4, 1_000_000, 2, false);
+    Subscription subscription = createSubscription(job, 4).build();
+    try (TestWorkers workers = new TestWorkers(directory, 2)) {
+      for (int map = 0; map < job.mapCount(); map++) {
+        workers.runMap(0, job, map);
+      }
 
+      workers.sendCommand(
+          1,
+          BatchCommand.newBuilder()
+              .addSources(workers.createSources(0))
+              .addSubscriptions(subscription)
+              .addMapProgress(createProgress(job, job.mapCount()).setPartitionByteCount(1000)));
+
+      assertThat(workers.leader.waitForSubscription(subscription)).isEqualTo(FAILED);
+    }
+  }
+
+  @Test
+  void failsASubscriptionThatCannotBeWritten() throws Exception {
+    Subscription unwritable = createSubscription(JOB, 4).build();
+    try (TestWorkers workers = new TestWorkers(directory, 2)) {
+      for (int map = 0; map < JOB.mapCount(); map++) {
+        workers.runMap(0, JOB, map);
+      }
       Files.delete(directory.resolve("worker-1/temporary"));
       Files.createFile(directory.resolve("worker-1/temporary"));
       workers.sendCommand(1, BatchCommand.newBuilder().addSubscriptions(unwritable));
@@ -275,8 +294,6 @@ class PushShuffleTest {
         .setShardCount(1)
         .setPartitionEnd(job.partitionCount())
         .setMapEnd(job.mapCount())
-        .setMapByteCount(1 << 20)
-        .setMaxByteCount(Long.MAX_VALUE)
         .setSubPartitioning(
             SubPartitioning.newBuilder()
                 .setPartitionCount(job.partitionCount())
@@ -288,7 +305,9 @@ class PushShuffleTest {
     return MapProgress.newBuilder()
         .setStage(TestStages.MAP_STAGE)
         .setAvailableMapCount(availableMapCount)
-        .setIsComplete(availableMapCount == job.mapCount());
+        .setNodeIndex(1)
+        .setMapCount(job.mapCount())
+        .setPartitionByteCount(job.mapCount() * (128L << 10));
   }
 
   private static void announceProgress(

@@ -41,7 +41,7 @@ final class OwnerChooser {
       IntFunction<@Nullable ScheduledWorker> preferredOwners) {
     long requiredBytes =
         MIN_FREE_SPACE_FACTOR
-            * (exchange.estimateBytes() / exchange.write.getPartitionCount())
+            * exchange.estimatePartitionBytes()
             * Math.ceilDiv(partitions.size(), Math.max(1, workers.getUsableWorkers().size()));
     List<ScheduledWorker> candidates =
         workers.getUsableWorkers().stream()

@@ -122,6 +122,10 @@ final class PushedExchange {
     return extrapolateSize(producer.statistics.getByteCount(id));
   }
 
+  long estimatePartitionBytes() {
+    return estimateBytes() / write.getPartitionCount();
+  }
+
   long estimateRows() {
     return extrapolateSize(producer.statistics.getRowCount(id));
   }

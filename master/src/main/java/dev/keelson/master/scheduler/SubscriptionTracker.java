@@ -16,11 +16,6 @@ final class SubscriptionTracker {
   /** An owner hears of a stage's progress at most this often, however many maps there are. */
   private static final int MAX_PROGRESS_STEP_COUNT = 128;
 
-  /** An owner gives up if it receives this multiple of the expected bytes, plus a constant. */
-  private static final int MAX_SIZE_ERROR_FACTOR = 4;
-
-  private static final long MAX_SIZE_ERROR_BYTES = 256 << 20;
-
   private final Outbox outbox;
   private long nextSubscriptionId;
 
@@ -63,17 +58,11 @@ final class SubscriptionTracker {
     ScheduledStage producer = exchange.producer;
     long mapCount = producer.tasks.length;
     int shardCount = (int) Math.min(owners.size(), mapCount);
-    long byteCount =
-        exchange.estimateBytes()
-            / exchange.write.getPartitionCount()
-            * (subscription.getPartitionEnd() - subscription.getPartitionStart());
     subscription
         .setStage(producer.key)
         .setNodeIndex(exchange.id.getNodeIndex())
         .setId(nextSubscriptionId++)
-        .setShardCount(shardCount)
-        .setMapByteCount(byteCount / mapCount)
-        .setMaxByteCount(MAX_SIZE_ERROR_FACTOR * byteCount + MAX_SIZE_ERROR_BYTES);
+        .setShardCount(shardCount);
     Ownership ownership = new Ownership(subscription.build());
     for (int index = 0; index < shardCount; index++) {
       ScheduledWorker owner = owners.get(index);
@@ -117,7 +106,9 @@ final class SubscriptionTracker {
         MapProgress.newBuilder()
             .setStage(producer.key)
             .setAvailableMapCount(availableCount)
-            .setIsComplete(availableCount == mapCount)
+            .setNodeIndex(exchange.id.getNodeIndex())
+            .setMapCount(mapCount)
+            .setPartitionByteCount(exchange.estimatePartitionBytes())
             .build();
     for (ScheduledWorker owner : owners) {
       outbox.sendUnknownSources(producer, owner);
@@ -151,6 +142,8 @@ final class SubscriptionTracker {
       (readers.isEmpty() ? exchange.earlyFailures : exchange.lateFailures).or(ownership.partitions);
       exchange.releaseOwnership(ownership, outbox);
       producer.job.isLineageStale = true;
+    } else if (status.getState() == State.STALLED) {
+      ownership.isOverdue = true;
     } else if (ownership.isComplete()) {
       if (ownership.transferStartMillis != Attempt.NEVER) {
         exchange.longestTransferMillis =

@@ -96,6 +96,19 @@ class PushSimulationTest {
     assertThat(job.getDurationMillis()).isLessThan(IDEAL_MILLIS * 110 / 100);
   }
 
+  /** The source sends heartbeats, so only the blocked tasks reveal that it is at fault. */
+  @Test
+  void keepsTheRunsWhileNoWorkerReachesASource() {
+    SimulatedJob job = submitJob();
+    cluster.waitForProgress(job, 0.24);
+
+    cluster.hosts.getFirst().blockedReaders.addAll(cluster.hosts);
+    cluster.waitForSuccess(job);
+
+    assertThat(metrics.localRunReadCount + metrics.remoteRunReadCount)
+        .isGreaterThan(2 * TASK_COUNT * 9 / 10);
+  }
+
   /** The paused workers are also sources of every other owner's partitions. */
   @Test
   void recomputesNothingWhileARackPausesDuringTheReduceStage() {

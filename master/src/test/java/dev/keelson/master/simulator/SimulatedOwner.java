@@ -26,6 +26,7 @@ final class SimulatedOwner {
     final Set<Integer> releasedPartitions = new TreeSet<>();
     State state = State.FETCHING;
     boolean areMapsAvailable;
+    long mapBytes;
     long stalledMillis;
 
     Transfer(Subscription subscription) {
@@ -69,7 +70,11 @@ final class SimulatedOwner {
     for (MapProgress progress : command.getMapProgressList()) {
       for (Transfer transfer : transfers) {
         if (transfer.runs.stage.equals(progress.getStage())) {
-          transfer.areMapsAvailable = progress.getIsComplete();
+          transfer.areMapsAvailable = progress.getAvailableMapCount() == progress.getMapCount();
+          transfer.mapBytes =
+              progress.getPartitionByteCount()
+                  * transfer.countPartitions()
+                  / progress.getMapCount();
           transfer.stalledMillis = 0;
           fetchMaps(transfer);
         }
@@ -92,11 +97,10 @@ final class SimulatedOwner {
     for (SimulatedHost source : worker.listReachableSources(transfer.runs.stage)) {
       transfer.runs.fetchOutputs(source, job);
     }
-    long byteCount =
-        (previousCount - transfer.runs.getMissingCount()) * transfer.subscription.getMapByteCount();
+    long byteCount = (previousCount - transfer.runs.getMissingCount()) * transfer.mapBytes;
     long delayMillis = worker.host.reserveNetwork(byteCount, worker.cluster.events.getNowMillis());
     if (transfer.runs.isComplete()) {
-      worker.postAction(delayMillis, () -> endTransfer(transfer, State.COMPLETE));
+      worker.postAction(delayMillis, () -> reportState(transfer, State.COMPLETE));
     }
   }
 
@@ -105,8 +109,8 @@ final class SimulatedOwner {
       if (transfer.areMapsAvailable && !transfer.runs.isComplete() && !isHung) {
         fetchMaps(transfer);
         transfer.stalledMillis += elapsedMillis;
-        if (transfer.stalledMillis > STALL_TIMEOUT_MILLIS) {
-          endTransfer(transfer, State.FAILED);
+        if (transfer.stalledMillis == STALL_TIMEOUT_MILLIS) {
+          reportState(transfer, State.STALLED);
         }
       }
     }
@@ -114,10 +118,10 @@ final class SimulatedOwner {
 
   /** Deletes all runs and reports that, as after a failed write. */
   void failTransfers() {
-    List.copyOf(transfers).forEach(transfer -> endTransfer(transfer, State.FAILED));
+    List.copyOf(transfers).forEach(transfer -> reportState(transfer, State.FAILED));
   }
 
-  private void endTransfer(Transfer transfer, State state) {
+  private void reportState(Transfer transfer, State state) {
     if (transfers.contains(transfer)) {
       transfer.state = state;
       transfers.removeIf(other -> other.state == State.FAILED);

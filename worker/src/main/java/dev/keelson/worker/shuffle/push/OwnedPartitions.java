@@ -48,7 +48,7 @@ public final class OwnedPartitions implements AutoCloseable {
    * Creates a worker's owned partitions.
    *
    * @param sharesCore whether the scatter threads should yield the CPU to stream tasks
-   * @param statusListener is told when a subscription is complete or has failed
+   * @param statusListener is told when a subscription changes its state
    */
   public OwnedPartitions(
       WorkerServices services,
@@ -65,7 +65,7 @@ public final class OwnedPartitions implements AutoCloseable {
     this.statusListener = statusListener;
     this.context =
         new Subscriber.Context(
-            services, fetcher, scatterPool, this::computeBufferBytes, this::handleEnd);
+            services, fetcher, scatterPool, this::computeBufferBytes, this::handleStateChange);
     services.eventLoop().scheduleRepeatedly(Subscriber.TICK_INTERVAL, this::handleTick);
   }
 
@@ -83,7 +83,7 @@ public final class OwnedPartitions implements AutoCloseable {
     }
   }
 
-  private void handleEnd(Subscriber subscriber) {
+  private void handleStateChange(Subscriber subscriber) {
     SubscriptionStatus status = subscriber.createStatus();
     if (status.getState() == SubscriptionStatus.State.FAILED) {
       failureCount++;
@@ -100,6 +100,8 @@ public final class OwnedPartitions implements AutoCloseable {
     for (MapProgress progress : command.getMapProgressList()) {
       subscribers.stream()
           .filter(subscriber -> subscriber.getSubscription().getStage().equals(progress.getStage()))
+          .filter(
+              subscriber -> subscriber.getSubscription().getNodeIndex() == progress.getNodeIndex())
           .forEach(subscriber -> subscriber.recordProgress(progress));
     }
     command.getRunReleasesList().forEach(this::releasePartition);

@@ -35,12 +35,13 @@ final class SourceSchedule {
 
   private final Subscription subscription;
   private final RandomGenerator random;
-  private final int targetMapCount;
   // In random order, so that the owners do not ask one source at the same time.
   private final List<String> sourceIds = new ArrayList<>();
   private final Map<String, Integer> receivedMapCounts = new HashMap<>();
   private final SequencedSet<String> dueSourceIds = new LinkedHashSet<>();
   private final Set<String> askedSourceIds = new HashSet<>();
+  // The estimated size of one map's part of the partitions.
+  private long mapBytes = 1;
   private int nextSourceIndex;
   private int availableMapCount;
   // The maps that have finished since a source last became due.
@@ -52,11 +53,6 @@ final class SourceSchedule {
   SourceSchedule(Subscription subscription, RandomGenerator random) {
     this.subscription = subscription;
     this.random = random;
-    this.targetMapCount =
-        Math.clamp(
-            Math.ceilDiv(TARGET_RESPONSE_BYTES, Math.max(1, subscription.getMapByteCount())),
-            1,
-            MAX_LISTED_MAP_COUNT);
   }
 
   int getSourceCount() {
@@ -65,11 +61,15 @@ final class SourceSchedule {
 
   /** Returns the estimated size of the largest response, except in a retry. */
   long estimateResponseBytes() {
-    return getMaxMapCount() * Math.max(1, subscription.getMapByteCount());
+    return getMaxMapCount() * mapBytes;
   }
 
   private int getMaxMapCount() {
-    return 2 * targetMapCount;
+    return 2 * getTargetMapCount();
+  }
+
+  private int getTargetMapCount() {
+    return Math.clamp(Math.ceilDiv(TARGET_RESPONSE_BYTES, mapBytes), 1, MAX_LISTED_MAP_COUNT);
   }
 
   /** Returns whether no source is due, and none has been asked and has yet to answer. */
@@ -85,11 +85,16 @@ final class SourceSchedule {
     setSources(currentSourceIds);
     listedMaps = List.of();
     retryCount = 0;
+    int partitionCount = subscription.getPartitionEnd() - subscription.getPartitionStart();
+    mapBytes =
+        Math.max(1, progress.getPartitionByteCount() * partitionCount / progress.getMapCount());
     unrequestedMapCount += Math.max(0, progress.getAvailableMapCount() - availableMapCount);
     availableMapCount = progress.getAvailableMapCount();
-    long mapsPerRequest = (long) targetMapCount * subscription.getShardCount();
+    long mapsPerRequest = (long) getTargetMapCount() * subscription.getShardCount();
     markSourcesDue(
-        progress.getIsComplete() ? sourceIds.size() : unrequestedMapCount / mapsPerRequest);
+        availableMapCount == progress.getMapCount()
+            ? sourceIds.size()
+            : unrequestedMapCount / mapsPerRequest);
     unrequestedMapCount %= mapsPerRequest;
   }
 

@@ -51,21 +51,27 @@ final class Subscriber {
   /** A retry costs one request per source, so the first waits one tick for this many sources. */
   private static final int SOURCES_PER_RETRY_TICK = 32;
 
-  /** Without progress for this many peer timeouts, the leader's fallback is more promising. */
+  /** After this many peer timeouts without progress, the tasks should no longer wait. */
   private static final int STALL_TIMEOUT_FACTOR = 3;
+
+  /**
+   * A hot key would overload its owner, so a subscription fails if it exceeds this multiple of the
+   * mean size of its partitions by more than the memory for fetched input.
+   */
+  private static final int MAX_SIZE_FACTOR = 4;
 
   /**
    * What the subscribers of one worker share.
    *
    * @param bufferBytes returns the memory that one subscriber may fill with responses
-   * @param endListener is told when a subscription is complete or has failed
+   * @param stateListener is told when a subscription changes its state
    */
   record Context(
       WorkerServices services,
       ShuffleFetcher fetcher,
       ScatterPool scatterPool,
       LongSupplier bufferBytes,
-      Consumer<Subscriber> endListener) {}
+      Consumer<Subscriber> stateListener) {}
 
   /** A response, and those of its maps that were missing. */
   private record Response(ExchangeInput input, SliceData data) {}
@@ -82,6 +88,7 @@ final class Subscriber {
   private int writingBatchCount;
   private long writingBytes;
   private long receivedBytes;
+  private long maxReceivedBytes;
   private long requestCount;
   private State state = State.FETCHING;
   private boolean areMapsAvailable;
@@ -108,7 +115,7 @@ final class Subscriber {
   }
 
   boolean isFetching() {
-    return state == State.FETCHING && !isClosed;
+    return state != State.COMPLETE && !isClosed;
   }
 
   SubscriptionStatus createStatus() {
@@ -120,7 +127,11 @@ final class Subscriber {
   }
 
   void recordProgress(MapProgress progress) {
-    areMapsAvailable = progress.getIsComplete();
+    areMapsAvailable = progress.getAvailableMapCount() == progress.getMapCount();
+    int partitionCount = subscription.getPartitionEnd() - subscription.getPartitionStart();
+    maxReceivedBytes =
+        MAX_SIZE_FACTOR * progress.getPartitionByteCount() * partitionCount
+            + context.fetcher().getMemoryBudgetBytes();
     stalledTickCount = 0;
     retryDelayTicks = 0;
     schedule.recordProgress(progress, listSources());
@@ -142,11 +153,14 @@ final class Subscriber {
     stalledTickCount = isStalled ? stalledTickCount + 1 : 0;
     Duration timeout =
         context.services().workers().getPeerTimeout().multipliedBy(STALL_TIMEOUT_FACTOR);
-    if (stalledTickCount > timeout.dividedBy(TICK_INTERVAL)) {
-      failSubscription(
-          "it has made no progress for %d s, and lacks %d maps"
-              .formatted(timeout.toSeconds(), missingMaps.cardinality()));
-      return;
+    if (stalledTickCount == timeout.dividedBy(TICK_INTERVAL)) {
+      logger.warn(
+          "{} have made no progress for {} s, and lack {} maps",
+          describePartitions(),
+          timeout.toSeconds(),
+          missingMaps.cardinality());
+      state = State.STALLED;
+      context.stateListener().accept(this);
     }
     boolean needsRetry = areMapsAvailable && schedule.isIdle() && !missingMaps.isEmpty();
     idleTickCount = needsRetry ? idleTickCount + 1 : 0;
@@ -173,16 +187,11 @@ final class Subscriber {
           Math.min(bufferBytes, (2L + context.scatterPool().getThreadCount()) * targetBatchBytes));
     } else if (writingBatchCount == 0) {
       logger.debug(
-          "Partitions {} to {} of stage {} have {} bytes from {} requests",
-          subscription.getPartitionStart(),
-          subscription.getPartitionEnd() - 1,
-          subscription.getStage().getStageId(),
-          receivedBytes,
-          requestCount);
+          "{} have {} bytes from {} requests", describePartitions(), receivedBytes, requestCount);
       state = State.COMPLETE;
       runs.markComplete();
       closeInputs();
-      context.endListener().accept(this);
+      context.stateListener().accept(this);
     }
   }
 
@@ -232,10 +241,9 @@ final class Subscriber {
       openInputs.remove(input);
       context.fetcher().closeInput(input);
     }
-    if (receivedBytes > subscription.getMaxByteCount()) {
+    if (receivedBytes > maxReceivedBytes) {
       failSubscription(
-          "it has %d bytes; expected at most %d"
-              .formatted(receivedBytes, subscription.getMaxByteCount()));
+          "they have %d bytes; expected at most %d".formatted(receivedBytes, maxReceivedBytes));
     } else {
       advanceTransfer();
     }
@@ -321,16 +329,10 @@ final class Subscriber {
     if (isClosed) {
       return;
     }
-    logger.warn(
-        "Discarding partitions {} to {} of stage {} of job {}: {}",
-        subscription.getPartitionStart(),
-        subscription.getPartitionEnd() - 1,
-        subscription.getStage().getStageId(),
-        subscription.getStage().getJobId(),
-        reason);
+    logger.warn("{} are discarded: {}", describePartitions(), reason);
     state = State.FAILED;
     closeSubscriber();
-    context.endListener().accept(this);
+    context.stateListener().accept(this);
   }
 
   /** Stops the transfer and deletes the runs that no task is reading. */
@@ -338,6 +340,15 @@ final class Subscriber {
     isClosed = true;
     closeInputs();
     runs.releaseAll();
+  }
+
+  private String describePartitions() {
+    return "Partitions %d to %d of stage %d of job %s"
+        .formatted(
+            subscription.getPartitionStart(),
+            subscription.getPartitionEnd() - 1,
+            subscription.getStage().getStageId(),
+            subscription.getStage().getJobId());
   }
 
   private void closeInputs() {
