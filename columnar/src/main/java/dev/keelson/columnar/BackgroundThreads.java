@@ -21,33 +21,31 @@ public final class BackgroundThreads {
   private static final String IDLE_THREAD_NAME = "background-idle";
   private static final long KEEP_ALIVE_SECONDS = 10;
 
-  private static final Executor POOL =
-      new ThreadPoolExecutor(
-          0,
-          Integer.MAX_VALUE,
-          KEEP_ALIVE_SECONDS,
-          TimeUnit.SECONDS,
-          new SynchronousQueue<>(),
-          BackgroundThreads::createThread);
+  private static final Executor POOL = createPool();
+
+  /** A new thread inherits its creator's nice value, which an unprivileged process cannot undo. */
+  private static final Executor LOW_PRIORITY_POOL = createPool();
 
   private BackgroundThreads() {}
 
-  /** Starts a part of the calling thread's operation. */
+  /** Starts a part of the calling thread's {@link MonitoredOperation}. */
   public static void startTask(String threadName, Runnable task) {
-    startDetachedTask(threadName, task);
+    startDetachedTask(threadName, MonitoredOperation.inheritOperation(task));
   }
 
   /** Starts a task that the calling thread's operation does not wait for. */
   public static void startDetachedTask(String threadName, Runnable task) {
-    POOL.execute(
-        () -> {
-          Thread.currentThread().setName(threadName);
-          try {
-            task.run();
-          } finally {
-            Thread.currentThread().setName(IDLE_THREAD_NAME);
-          }
-        });
+    boolean hasLowPriority = Thread.currentThread().getPriority() < Thread.NORM_PRIORITY;
+    (hasLowPriority ? LOW_PRIORITY_POOL : POOL)
+        .execute(
+            () -> {
+              Thread.currentThread().setName(threadName);
+              try {
+                task.run();
+              } finally {
+                Thread.currentThread().setName(IDLE_THREAD_NAME);
+              }
+            });
   }
 
   /** Returns an executor that calls {@link #startTask}, and whose tasks can be awaited together. */
@@ -87,6 +85,16 @@ public final class BackgroundThreads {
         case null, default -> throw new IllegalStateException(e);
       }
     }
+  }
+
+  private static Executor createPool() {
+    return new ThreadPoolExecutor(
+        0,
+        Integer.MAX_VALUE,
+        KEEP_ALIVE_SECONDS,
+        TimeUnit.SECONDS,
+        new SynchronousQueue<>(),
+        BackgroundThreads::createThread);
   }
 
   /** A thread that inherited from a task would retain the classes of that task's job. */

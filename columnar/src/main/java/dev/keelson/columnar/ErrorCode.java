@@ -30,6 +30,7 @@ public enum ErrorCode {
   WORKER_CRASHED(Category.RESOURCE),
 
   SERVICE_UNAVAILABLE(Category.EXTERNAL),
+  OPERATION_STALLED(Category.EXTERNAL),
 
   CORRUPT_DATA(Category.INTERNAL),
   STALE_EPOCH(Category.INTERNAL),
@@ -45,7 +46,9 @@ public enum ErrorCode {
     DATA,
     /** One worker lacks a resource; another worker may succeed. */
     RESOURCE,
-    /** Storage, Kafka or a database is unreachable; a later attempt may succeed. */
+    /**
+     * Storage, Kafka or a database is unreachable, or a thread hangs; a later attempt may succeed.
+     */
     EXTERNAL,
     INTERNAL
   }

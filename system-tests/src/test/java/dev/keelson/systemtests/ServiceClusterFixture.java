@@ -58,12 +58,18 @@ abstract class ServiceClusterFixture {
     postgres = addResource(PostgresServer.start());
     Map<String, String> environment = new HashMap<>(storage.getClientEnvironment());
     environment.put(KafkaBillingEndpoints.PASSWORD_VARIABLE, PostgresServer.PASSWORD);
+    environment.putAll(getNodeVariables());
     prepareNodeDirectories(directory.resolve("cluster/nodes"));
     cluster =
         addResource(
             new ProcessCluster(directory.resolve("cluster"), settings, proxyScope, environment));
     client = cluster.getClient();
     declarations = FaultFunctions.buildDeclarations(directory.resolve("functions"));
+  }
+
+  /** Returns further environment variables of the nodes. */
+  Map<String, String> getNodeVariables() {
+    return Map.of();
   }
 
   /** Runs before the nodes start. Each will use the subdirectory with its id. */

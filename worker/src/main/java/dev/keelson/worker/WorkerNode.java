@@ -1,5 +1,6 @@
 package dev.keelson.worker;
 
+import dev.keelson.columnar.StallMonitor;
 import dev.keelson.execution.memory.MemoryManager;
 import dev.keelson.formats.io.BufferPool;
 import dev.keelson.protocol.control.DirectoryUpdate;
@@ -97,6 +98,14 @@ public final class WorkerNode implements AutoCloseable {
             configuration,
             stateFile.getIncarnation(),
             new GuardedObjectStore(stores, storageCheck::guardAccess));
+    StallDetector stallDetector =
+        addResource(
+            new StallDetector(
+                services.eventLoop(), configuration.directory(), StallDetector.DEFAULT_TIMEOUT));
+    services
+        .dataTransport()
+        .listThreads(ConnectionKind.STREAM)
+        .forEach(stallDetector::monitorThread);
     session =
         new LeaderSession(
             configuration.nodeId(),
@@ -104,11 +113,8 @@ public final class WorkerNode implements AutoCloseable {
             configuration.masters(),
             stateFile,
             storageCheck,
-            addResource(
-                new StallDetector(
-                    services.eventLoop(),
-                    configuration.directory(),
-                    StallDetector.DEFAULT_TIMEOUT)),
+            stallDetector,
+            services.stallMonitor(),
             services.workers().getFetchDelays(),
             services.eventLoop());
     drain = new ShutdownDrain(session, services.eventLoop());
@@ -248,6 +254,12 @@ public final class WorkerNode implements AutoCloseable {
         configuration.directory(),
         temporaryDirectory,
         new EventLoop("worker-events"),
+        addResource(
+            new StallMonitor(
+                StallMonitor.DEFAULT_TIMEOUT,
+                stall ->
+                    logger.warn(
+                        "{}; its threads:{}", stall.error().getMessage(), stall.threadStacks()))),
         new WorkerDirectory(),
         addResource(
             new Transport(

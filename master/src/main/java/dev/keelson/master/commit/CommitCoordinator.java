@@ -214,6 +214,18 @@ public final class CommitCoordinator {
                         && running.publisher().equals(publisher));
   }
 
+  /** Returns how many earlier attempts of the operation on {@code publisher} have stalled. */
+  public int getStallCount(PublisherAssignment publisher) {
+    return queue.stream()
+        .filter(
+            queued ->
+                queued.getState() instanceof Running running
+                    && running.publisher().equals(publisher))
+        .map(queued -> queued.failures.getStallCount())
+        .findFirst()
+        .orElseGet(() -> prober.getStallCount(publisher));
+  }
+
   /** Ignores the response of a publisher that has been replaced. */
   public void handleResponse(PublishResponse response, long nowMillis) {
     prober.handleResponse(response, nowMillis);
@@ -323,7 +335,8 @@ public final class CommitCoordinator {
       return;
     }
     pool.avoidWorker(publisher, nowMillis);
-    if (publication.isPresent()) {
+    // A stalled publisher may hold a lock, which only a higher token takes over.
+    if (publication.isPresent() || OperationFailures.isStall(response)) {
       pool.abandonPublisher(publisher);
     } else {
       pool.closePublisher(publisher);

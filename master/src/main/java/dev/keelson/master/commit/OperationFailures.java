@@ -22,7 +22,11 @@ final class OperationFailures {
   private static final int MAX_ERROR_COUNT = 3;
   private static final int MAX_CALL_FAILURE_COUNT = 2;
 
+  /** Each stall lengthens the timeout, so a call gets about two minutes in all. */
+  private static final int MAX_CALL_STALL_COUNT = 5;
+
   private int failureCount;
+  private int stallCount;
   private long firstFailureMillis;
   // The failures that are not outages.
   private int errorCount;
@@ -59,8 +63,13 @@ final class OperationFailures {
     }
     disconnectedProcesses.clear();
     inheritedCrashCount = 0;
+    if (code == ErrorCode.OPERATION_STALLED) {
+      stallCount++;
+    }
+    boolean allowsCallRetry =
+        failureCount - stallCount < MAX_CALL_FAILURE_COUNT && stallCount < MAX_CALL_STALL_COUNT;
     if (isOutage) {
-      return !(operation instanceof SinkOperation.Call) || failureCount < MAX_CALL_FAILURE_COUNT;
+      return !(operation instanceof SinkOperation.Call) || allowsCallRetry;
     }
     if (errorCount++ == 0) {
       firstErrorMillis = nowMillis;
@@ -68,7 +77,7 @@ final class OperationFailures {
     // A permission, a mount or an environment variable may be missing on one worker only.
     boolean isPermanent = code.isSinkRejection() || errorCount >= MAX_ERROR_COUNT;
     return switch (operation) {
-      case SinkOperation.Call _ -> !isPermanent && failureCount < MAX_CALL_FAILURE_COUNT;
+      case SinkOperation.Call _ -> !isPermanent && allowsCallRetry;
       case SinkOperation.Verification _, SinkOperation.Probe _, SinkOperation.OutcomeProbe _ ->
           !isPermanent;
       case SinkOperation.Publication _ -> {
@@ -103,6 +112,16 @@ final class OperationFailures {
 
   long getStallMillis(long nowMillis) {
     return nowMillis - firstFailureMillis;
+  }
+
+  /** Returns the number of attempts whose publisher has stopped advancing. */
+  int getStallCount() {
+    return stallCount;
+  }
+
+  static boolean isStall(PublishResponse response) {
+    return response.hasFailure()
+        && FailureCodec.getErrorCode(response.getFailure()) == ErrorCode.OPERATION_STALLED;
   }
 
   boolean isFirstFailure() {

@@ -37,6 +37,7 @@ final class OutcomeProber {
     Optional<PublisherAssignment> publisher = Optional.empty();
     Optional<PublisherPool.WorkerProcess> process = Optional.empty();
     OperationFailures failures = new OperationFailures();
+    int stallCount;
     String loggedErrorCode = "";
 
     ProbeState(SinkOperation.OutcomeProbe operation, long startMillis) {
@@ -124,6 +125,13 @@ final class OutcomeProber {
         .anyMatch(probe -> probe.publisher.equals(Optional.of(publisher)));
   }
 
+  int getStallCount(PublisherAssignment publisher) {
+    return probes.values().stream()
+        .filter(probe -> probe.publisher.equals(Optional.of(publisher)))
+        .mapToInt(probe -> probe.stallCount)
+        .sum();
+  }
+
   void handleResponse(PublishResponse response, long nowMillis) {
     probes.forEach(
         (key, probe) -> {
@@ -132,7 +140,12 @@ final class OutcomeProber {
             if (response.hasFailure()) {
               pool.avoidWorker(probe.publisher.get(), nowMillis);
             }
-            pool.closePublisher(probe.publisher.get());
+            if (OperationFailures.isStall(response)) {
+              probe.stallCount++;
+              pool.abandonPublisher(probe.publisher.get());
+            } else {
+              pool.closePublisher(probe.publisher.get());
+            }
             probe.publisher = Optional.empty();
             handleResult(key, probe, response, nowMillis);
           }

@@ -116,6 +116,7 @@ final class PublisherPool {
         .filter(worker -> worker.status.isResponsive())
         .min(
             Comparator.<RegisteredWorker, Boolean>comparing(worker -> worker.status.isLeaving())
+                .thenComparing(worker -> worker.status.hasHungThread())
                 .thenComparing(worker -> worker.status.isSlow())
                 .thenComparingLong(worker -> Math.max(nowMillis, worker.avoidedUntilMillis))
                 .thenComparing(worker -> worker.status.isExcluded())

@@ -312,7 +312,11 @@ final class CommitManager {
       streamLoop.execute(
           () -> {
             if (unsentPublishers.remove(publisher) && commits.isAwaitingResponse(publisher)) {
-              sendCommand(publisher, PublishCommand.newBuilder().setRequest(request));
+              sendCommand(
+                  publisher,
+                  PublishCommand.newBuilder()
+                      .setRequest(request)
+                      .setStallCount(commits.getStallCount(publisher)));
             }
           });
     } catch (RuntimeException | OutOfMemoryError e) {

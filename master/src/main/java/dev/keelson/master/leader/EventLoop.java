@@ -1,5 +1,6 @@
 package dev.keelson.master.leader;
 
+import dev.keelson.columnar.MonitoredOperation;
 import dev.keelson.master.raft.LeadershipLostException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -109,7 +110,7 @@ public final class EventLoop implements Executor {
   <T> T awaitResult(Consumer<CompletableFuture<T>> request) {
     CompletableFuture<T> result = new CompletableFuture<>();
     pendingCalls.put(Thread.currentThread(), result);
-    try {
+    try (var _ = MonitoredOperation.awaitOtherOperation()) {
       execute(() -> request.accept(result));
       if (stopped) {
         result.cancel(false);

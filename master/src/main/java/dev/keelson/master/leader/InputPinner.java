@@ -55,10 +55,11 @@ final class InputPinner {
       throws InterruptedException {
     ReadIsolation.Priority priority = ReadIsolation.Priority.NONE;
     int copyErrorCount = 0;
+    int stallCount = 0;
     for (int attemptCount = 1; attemptCount <= MAX_ATTEMPT_COUNT; attemptCount++) {
       try (ReadIsolation.ReadSession session = readIsolation.openSession(priority)) {
         JobPlan plan = planner.planJob(session);
-        List<RunningCopy> copies = startCopies(plan.getTableCopiesList(), requester);
+        List<RunningCopy> copies = startCopies(plan.getTableCopiesList(), stallCount, requester);
         try {
           waitForAll(Lists.transform(copies, RunningCopy::snapshot), requester);
           Optional<ReadIsolation.Priority> retryPriority = session.validateReads();
@@ -72,6 +73,10 @@ final class InputPinner {
           boolean isRetried =
               switch (failure.getErrorCode()) {
                 case WORKER_CRASHED, INPUT_CHANGED -> true;
+                case OPERATION_STALLED -> {
+                  stallCount++;
+                  yield true;
+                }
                 // Another worker may reach the database, or have the memory.
                 case SERVICE_UNAVAILABLE, OUT_OF_MEMORY -> ++copyErrorCount < MAX_COPY_ERROR_COUNT;
                 default -> false;
@@ -92,13 +97,15 @@ final class InputPinner {
   }
 
   private List<RunningCopy> startCopies(
-      List<TableCopy> copies, PlanningSupervisor.Requester requester) throws InterruptedException {
+      List<TableCopy> copies, int stallCount, PlanningSupervisor.Requester requester)
+      throws InterruptedException {
     if (copies.isEmpty()) {
       return List.of();
     }
     long deadlineMillis = loop.getNowMillis() + WORKER_TIMEOUT.toMillis();
     while (loop.getNowMillis() < deadlineMillis) {
-      Optional<List<RunningCopy>> started = loop.call(() -> tracker.startCopies(copies));
+      Optional<List<RunningCopy>> started =
+          loop.call(() -> tracker.startCopies(copies, stallCount));
       if (started.isPresent()) {
         return started.get();
       }

@@ -13,6 +13,7 @@ import dev.keelson.master.garbage.LogRollbackDetector;
 import dev.keelson.master.planning.PlanningSupervisor;
 import dev.keelson.master.raft.LeadershipLostException;
 import dev.keelson.master.result.ResultReader;
+import dev.keelson.master.stall.LeaderOperations;
 import dev.keelson.protocol.transport.ProtocolVersion;
 import dev.keelson.protocol.transport.Transport;
 import java.time.Duration;
@@ -38,6 +39,7 @@ public final class Leader {
   private static final Duration ISOLATED_READ_TIMEOUT = Duration.ofSeconds(20);
 
   private final LeaderContext context;
+  private final LeaderOperations operations;
   private final Runnable resignation;
   private final Thread loopThread =
       Thread.ofPlatform().name("leader-loop").daemon().unstarted(() -> runLoop(this::runMainLoop));
@@ -74,18 +76,26 @@ public final class Leader {
 
   /** {@code resignation} ends the epoch. */
   Leader(
-      LeaderContext context, LeaderSettings settings, Transport transport, Runnable resignation) {
+      LeaderContext context,
+      LeaderSettings settings,
+      Transport transport,
+      LeaderOperations operations,
+      Runnable resignation) {
+    this.operations = operations;
     this.context = context;
     this.resignation = resignation;
     long epoch = context.epoch();
     loop = EventLoop.createForThread(epoch, loopThread);
     streamLoop = EventLoop.createForThread(epoch, streamThread);
-    planning = new PlanningSupervisor(settings.planningLimits());
+    planning =
+        new PlanningSupervisor(
+            settings.planningLimits(),
+            (planner, abandonment) -> operations.prepareTask("The planner", planner, abandonment));
     LeaderEnvironment environment =
         new LeaderEnvironment(
             loop,
             streamLoop,
-            jobThreads,
+            task -> jobThreads.execute(operations.prepareTask("A job's step on the leader", task)),
             (state, statistics, shape) ->
                 planning.planNextStep(
                     state, statistics, shape, PlanningSupervisor.Requester.LEADER),
@@ -110,7 +120,7 @@ public final class Leader {
         new JobSubmitter(context, loop, workers, jobs, readIsolation, planning, settings.groups());
     statusReporter = core.getStatusReporter();
     commands = new OperatorCommands(context, loop, workers, jobs, statusReporter);
-    resultReader = new ResultReader(context);
+    resultReader = new ResultReader(context, operations);
     tokenRecorder = new TokenRecorder(context);
     garbageCollector.retainResults(resultReader.getLeases()::isLeased);
   }
@@ -124,6 +134,7 @@ public final class Leader {
   }
 
   void stop() {
+    operations.close();
     core.stop();
     jobThreads.shutdownNow();
     loopThread.interrupt();
@@ -162,6 +173,10 @@ public final class Leader {
   }
 
   private void runLoop(JobExecutor.JobTask body) {
+    operations.prepareTask("The leader's event loop", () -> runUntilResignation(body)).run();
+  }
+
+  private void runUntilResignation(JobExecutor.JobTask body) {
     try {
       body.run();
     } catch (InterruptedException | LeadershipLostException _) {

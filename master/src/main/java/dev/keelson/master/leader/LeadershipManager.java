@@ -6,6 +6,7 @@ import dev.keelson.master.commit.PinnedTables;
 import dev.keelson.master.commit.WaitCauses;
 import dev.keelson.master.raft.LeaderLog;
 import dev.keelson.master.raft.LeadershipListener;
+import dev.keelson.master.stall.LeaderOperations;
 import dev.keelson.master.state.BlobStore;
 import dev.keelson.master.state.DecisionLog;
 import dev.keelson.master.state.EncryptionKey;
@@ -40,6 +41,9 @@ public final class LeadershipManager implements LeadershipListener, AutoCloseabl
   private final CompletableFuture<Void> termination;
   private volatile LeaderDescriptor descriptor = LeaderDescriptor.getDefaultInstance();
   private volatile @Nullable Leader leader;
+  private volatile boolean isStalled;
+  // This master's consecutive epochs that a stall has ended. Only the log's monitor accesses it.
+  private int stallCount;
 
   /** {@code termination} fails when the log does. */
   public LeadershipManager(
@@ -113,7 +117,15 @@ public final class LeadershipManager implements LeadershipListener, AutoCloseabl
                 descriptor.toBuilder()
                     .setEpoch(leaderLog.getEpoch())
                     .setEpochId(UUID.randomUUID().toString())));
-    Leader newLeader = new Leader(context, settings, transport, leaderLog::close);
+    LeaderOperations operations =
+        new LeaderOperations(
+            leaderLog.getEpoch(),
+            stallCount,
+            () -> {
+              isStalled = true;
+              leaderLog.handOverLeadership();
+            });
+    Leader newLeader = new Leader(context, settings, transport, operations, leaderLog::close);
     newLeader.start();
     leader = newLeader;
     gateway.beginEpoch(newLeader.getWorkerReceiver());
@@ -124,7 +136,8 @@ public final class LeadershipManager implements LeadershipListener, AutoCloseabl
     Optional<Leader> previous = findLeader();
     leader = null;
     previous.ifPresent(Leader::stop);
-
+    stallCount = isStalled ? stallCount + 1 : 0;
+    isStalled = false;
     gateway.endEpoch();
     storageVerifier.endEpoch();
   }

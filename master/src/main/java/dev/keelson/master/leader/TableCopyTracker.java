@@ -53,7 +53,7 @@ final class TableCopyTracker {
    * Assigns the snapshot groups of {@code copies} round-robin, or returns nothing if no worker is
    * available.
    */
-  Optional<List<RunningCopy>> startCopies(List<TableCopy> copies) {
+  Optional<List<RunningCopy>> startCopies(List<TableCopy> copies, int stallCount) {
     List<String> workerIds = availableWorkerIds.get();
     if (workerIds.isEmpty()) {
       return Optional.empty();
@@ -70,7 +70,8 @@ final class TableCopyTracker {
       }
       sendCommand(
           workerId,
-          TableCopyCommand.newBuilder().setStart(TableCopyGroup.newBuilder().addAllCopies(group)));
+          TableCopyCommand.newBuilder()
+              .setStart(TableCopyGroup.newBuilder().addAllCopies(group).setStallCount(stallCount)));
     }
     return Optional.of(started);
   }

@@ -275,6 +275,7 @@ public final class WorkerManager {
           .ifPresent(status -> recordProblem(status, "is stalled: " + heartbeat.getStallCause()));
       return;
     }
+    registry.recordHungOperation(heartbeat.getWorkerId(), heartbeat.getHungOperation());
     registry.recordHeartbeat(
         heartbeat.getWorkerId(), heartbeat.getIncarnation(), loop.getNowMillis());
   }

@@ -12,6 +12,8 @@ public record Exclusion(
   public enum Cause {
     /** Batch tasks or fetches fail. The exclusion ends after a time, and running tasks stay. */
     FAILURES,
+    /** A stalled operation is still blocked. The exclusion ends when its threads continue. */
+    HANG,
     /**
      * The machine is slow. All work leaves it, until {@link SlowWorkerDetector} sees it recover.
      */

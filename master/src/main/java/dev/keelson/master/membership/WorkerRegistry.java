@@ -165,6 +165,23 @@ public final class WorkerRegistry {
    * excluded already.
    */
   public boolean tryExcludeWorker(String workerId, String reason) {
+    return tryExcludeWorker(workerId, Exclusion.Cause.FAILURES, reason);
+  }
+
+  /** Excludes a worker for as long as its heartbeats have a {@code description}. */
+  public void recordHungOperation(String workerId, String description) {
+    if (!description.isEmpty()) {
+      var _ =
+          tryExcludeWorker(
+              workerId,
+              Exclusion.Cause.HANG,
+              "a thread hangs; restart the worker if that lasts (%s)".formatted(description));
+    } else if (findStatus(workerId).filter(WorkerStatus::hasHungThread).isPresent()) {
+      readmitWorker(workerId);
+    }
+  }
+
+  private boolean tryExcludeWorker(String workerId, Exclusion.Cause cause, String reason) {
     Entry entry = entries.get(workerId);
     if (entry == null || (entry.status.isAvailable() && !allowsFurtherExclusion())) {
       return false;
@@ -180,11 +197,7 @@ public final class WorkerRegistry {
     entry.exclusionEndMillis =
         lastCallMillis + EXCLUSION_DURATIONS.getDelayMillis(entry.repeatedExclusionCount);
     Exclusion exclusion =
-        new Exclusion(
-            Exclusion.Cause.FAILURES,
-            reason,
-            entry.status.getOutputAccess(),
-            Double.POSITIVE_INFINITY);
+        new Exclusion(cause, reason, entry.status.getOutputAccess(), Double.POSITIVE_INFINITY);
     setStatus(entry, entry.status.withExclusion(Optional.of(exclusion)));
     return true;
   }

@@ -70,6 +70,10 @@ public record WorkerStatus(
     return exclusion.isPresent() && exclusion.get().cause() == Exclusion.Cause.SLOWNESS;
   }
 
+  public boolean hasHungThread() {
+    return exclusion.isPresent() && exclusion.get().cause() == Exclusion.Cause.HANG;
+  }
+
   /** Returns whether the worker's health and lifecycle allow new tasks. */
   public boolean isAvailable() {
     return isAlive() && !isLeaving() && !isExcluded();

@@ -14,6 +14,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** One call of a planner on a thread of its own, with the resources that it has used. */
 final class PlanningAttempt<T> {
@@ -42,6 +43,7 @@ final class PlanningAttempt<T> {
   private final long maxUncheckedBytes;
   private volatile long checkedAllocationBytes;
   private volatile boolean isInterrupted;
+  private volatile @Nullable RuntimeException abandonment;
 
   // Only the planner's thread accesses these.
   private int uncheckedPollCount;
@@ -58,8 +60,18 @@ final class PlanningAttempt<T> {
     this.planner = planner;
   }
 
-  void startThread() {
-    thread.startTask(this::runPlanner, this::waitForSupervisor);
+  void startThread(PlanningSupervisor.Monitor monitor) {
+    thread.startTask(
+        monitor.prepareTask(this::runPlanner, error -> abandonment = error),
+        this::waitForSupervisor);
+  }
+
+  /** Throws if the planner has stalled. */
+  void checkAbandonment() {
+    RuntimeException error = abandonment;
+    if (error != null) {
+      throw error;
+    }
   }
 
   private void runPlanner() {
@@ -82,6 +94,7 @@ final class PlanningAttempt<T> {
 
   /** Returns the result of a planner that has ended, or throws what it threw. */
   T getResult() {
+    checkAbandonment();
     if (result.isCompletedExceptionally()) {
       Throwables.throwIfUnchecked(result.exceptionNow());
     }
@@ -101,6 +114,7 @@ final class PlanningAttempt<T> {
   void stopThread() {
     if (result.state() == Future.State.SUCCESS
         && !isInterrupted
+        && abandonment == null
         && !thread.isInterrupted()
         && getAllocatedBytes() <= MAX_REUSE_ALLOCATION_BYTES) {
       thread.releaseThread();

@@ -18,6 +18,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
@@ -75,6 +76,7 @@ public final class PlanningSupervisor {
 
   private final PlanningLimits limits;
   private final HeapGauge heap;
+  private final Monitor monitor;
   private final Map<String, Semaphore> startPermitsByQueue = new ConcurrentHashMap<>();
   private final Semaphore expensivePermits = new Semaphore(EXPENSIVE_PERMIT_COUNT, true);
   private final Semaphore allocationPermits = new Semaphore(ALLOCATION_PERMIT_COUNT, true);
@@ -83,11 +85,22 @@ public final class PlanningSupervisor {
   private final Set<PlanningAttempt<?>> attempts = ConcurrentHashMap.newKeySet();
   private final AtomicInteger queuedPlannerCount = new AtomicInteger();
 
-  public PlanningSupervisor(PlanningLimits limits) {
-    this(limits, HeapGauge.createForProcess());
+  /** Detects that a planner hangs. */
+  public interface Monitor {
+    /** Returns the task to run. {@code abandonment} ends the wait for it with an error. */
+    Runnable prepareTask(Runnable planner, Consumer<RuntimeException> abandonment);
+  }
+
+  public PlanningSupervisor(PlanningLimits limits, Monitor monitor) {
+    this(limits, HeapGauge.createForProcess(), monitor);
   }
 
   PlanningSupervisor(PlanningLimits limits, HeapGauge heap) {
+    this(limits, heap, (planner, _) -> planner);
+  }
+
+  private PlanningSupervisor(PlanningLimits limits, HeapGauge heap, Monitor monitor) {
+    this.monitor = monitor;
     this.limits = limits;
     this.heap = heap;
   }
@@ -198,8 +211,9 @@ public final class PlanningSupervisor {
       attempts.add(attempt);
       boolean hasEnded = false;
       try {
-        attempt.startThread();
+        attempt.startThread(monitor);
         while (!attempt.waitForEnd(POLL_INTERVAL)) {
+          attempt.checkAbandonment();
           checkConnection();
           checkTime(
               "CPU time", attempt.getCpuTime(), limits.maxCpuTime(), "planning.max-cpu-millis");

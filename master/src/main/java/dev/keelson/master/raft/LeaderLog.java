@@ -35,6 +35,7 @@ public final class LeaderLog {
   private long nextBatchNanos;
 
   private boolean closed;
+  private volatile boolean hasOwnFault;
 
   /** {@code replicator} completes with whether the batch was committed and applied. */
   LeaderLog(long epoch, Function<RecordBatch, CompletableFuture<Boolean>> replicator) {
@@ -139,6 +140,16 @@ public final class LeaderLog {
 
   synchronized boolean isClosed() {
     return closed;
+  }
+
+  /** Like {@link #close}, and lets another member win the next election. */
+  public void handOverLeadership() {
+    hasOwnFault = true;
+    close();
+  }
+
+  boolean hasOwnFault() {
+    return hasOwnFault;
   }
 
   /** Ends the epoch on this member and fails the unfinished appends. */

@@ -388,6 +388,9 @@ public final class ReplicatedLog implements AutoCloseable {
   private void endEpoch(LeadershipListener listener) {
     if (leaderLog != null) {
       logger.info("This master no longer leads epoch {}", leaderLog.getEpoch());
+      if (leaderLog.hasOwnFault()) {
+        rpc.suspendCampaigns();
+      }
       leaderLog.close();
       leaderLog = null;
       listener.handleLeadershipLost();

@@ -2,6 +2,7 @@ package dev.keelson.master.result;
 
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.columnar.MonitoredOperation;
 import java.util.concurrent.Semaphore;
 
 /**
@@ -28,7 +29,7 @@ final class ResultMemory {
   }
 
   private static void acquirePermits(Semaphore semaphore, int permitCount) {
-    try {
+    try (var _ = MonitoredOperation.awaitOtherOperation()) {
       semaphore.acquire(permitCount);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();

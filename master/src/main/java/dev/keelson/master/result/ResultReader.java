@@ -19,6 +19,7 @@ import dev.keelson.formats.io.RangeInput;
 import dev.keelson.master.commit.LeaderContext;
 import dev.keelson.master.request.RequestRefusedException;
 import dev.keelson.master.request.RequestRefusedException.Reason;
+import dev.keelson.master.stall.LeaderOperations;
 import dev.keelson.master.state.JobRecords;
 import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.control.ResultOutput;
@@ -33,6 +34,7 @@ import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.concurrent.Callable;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -93,19 +95,26 @@ public final class ResultReader {
 
   private final ObjectStore store;
   private final Function<JobRecord, BatchCommit> commitReader;
+  private final Function<Callable<EncodedPage>, EncodedPage> readRunner;
   private final ResultMemory memory;
   private final ResultLeases leases = new ResultLeases(Ticker.systemTicker());
   // The cursors at the ends of recent pages, so that the next page need not skip from the start.
   private final Cache<String, Cursor> cursorsByJobAndToken;
 
-  public ResultReader(LeaderContext context) {
+  public ResultReader(LeaderContext context, LeaderOperations operations) {
     this(
         context.connectorContext().objectStore(),
         job -> context.blobs().readBlob(job.getLastCommit().getContent(), BatchCommit.parser()),
+        read -> operations.callRequest("The read of a result", read),
         Runtime.getRuntime().maxMemory());
   }
 
-  ResultReader(ObjectStore store, Function<JobRecord, BatchCommit> commitReader, long heapBytes) {
+  ResultReader(
+      ObjectStore store,
+      Function<JobRecord, BatchCommit> commitReader,
+      Function<Callable<EncodedPage>, EncodedPage> readRunner,
+      long heapBytes) {
+    this.readRunner = readRunner;
     this.store = store;
     this.commitReader = commitReader;
     this.memory = new ResultMemory(heapBytes);
@@ -145,7 +154,7 @@ public final class ResultReader {
     }
     List<Field> columns =
         TypeCodec.decodeFields(job.getSubmission().getResults(resultIndex).getColumnsList());
-    return readPage(job, resultIndex, columns, request);
+    return readRunner.apply(() -> readPage(job, resultIndex, columns, request));
   }
 
   EncodedPage readPage(JobRecord job, int resultIndex, List<Field> columns, PageRequest request)

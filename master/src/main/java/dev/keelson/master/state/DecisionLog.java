@@ -1,6 +1,7 @@
 package dev.keelson.master.state;
 
 import com.google.protobuf.ByteString;
+import dev.keelson.columnar.MonitoredOperation;
 import dev.keelson.master.raft.LeadershipLostException;
 import dev.keelson.protocol.log.Blob;
 import dev.keelson.protocol.log.JobEnd;
@@ -164,7 +165,8 @@ public final class DecisionLog {
   }
 
   static void awaitAppend(CompletableFuture<Void> append) {
-    try {
+    // ReplicatedLog limits the time of an append.
+    try (var _ = MonitoredOperation.awaitOtherOperation()) {
       append.join();
     } catch (CompletionException e) {
       throw e.getCause() instanceof RuntimeException cause ? cause : e;

@@ -84,6 +84,7 @@ final class RestartPolicy {
   // Since the last stable execution.
   private int outageRestartCount;
   private int storageTimeoutCount;
+  private int stallCount;
   private boolean isOutageRestart;
 
   /** Continues with the {@code failures} that earlier leaders have logged. */
@@ -197,6 +198,15 @@ final class RestartPolicy {
     storageTimeoutCount++;
   }
 
+  void recordStall() {
+    stallCount++;
+  }
+
+  /** Returns how many executions have had a stalled task since the last stable one. */
+  int getStallCount() {
+    return stallCount;
+  }
+
   void recordRelocation(String workerId, boolean mayBeCrash, long nowMillis) {
     if (relocationCountSinceProgress++ == 0) {
       firstRelocationMillis = nowMillis;
@@ -234,6 +244,7 @@ final class RestartPolicy {
     diskFailureStartMillis = Long.MAX_VALUE;
     outageRestartCount = 0;
     storageTimeoutCount = 0;
+    stallCount = 0;
     return true;
   }
 

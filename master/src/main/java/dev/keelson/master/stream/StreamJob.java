@@ -266,6 +266,9 @@ final class StreamJob {
       ErrorCode code = FailureCodec.getErrorCode(report.getFailure());
       if (code == ErrorCode.LOCAL_DISK_FAILURE || WorkerSpecificErrors.includesCode(code)) {
         avoidWorker(workerId);
+      } else if (code == ErrorCode.OPERATION_STALLED) {
+        restartPolicy.recordStall();
+        avoidWorker(workerId);
       } else if (!report.getUnreachableWorkerId().isEmpty()) {
         brokenPathPolicy.recordBrokenPath(
             workerId,
@@ -460,6 +463,7 @@ final class StreamJob {
                 .createDeployment(id)
                 .setSettings(definition.plan().getSettings())
                 .setPlan(definition.plan().getStream())
+                .setStallCount(restartPolicy.getStallCount())
                 .setPlacement(placement));
   }
 

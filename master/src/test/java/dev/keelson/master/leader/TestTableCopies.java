@@ -11,7 +11,7 @@ public final class TestTableCopies {
   public static String startCopy(LeaderCore core) {
     return core.getWorkers()
         .getTableCopies()
-        .startCopies(List.of(TableCopy.getDefaultInstance()))
+        .startCopies(List.of(TableCopy.getDefaultInstance()), 0)
         .orElseThrow()
         .getFirst()
         .workerId();

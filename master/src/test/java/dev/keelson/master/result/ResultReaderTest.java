@@ -3,9 +3,11 @@ package dev.keelson.master.result;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.util.concurrent.MoreExecutors;
 import com.google.protobuf.ByteString;
 import dev.keelson.api.client.ApiJson;
 import dev.keelson.api.client.ResultPage;
+import dev.keelson.columnar.BackgroundThreads;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.ColumnValues;
 import dev.keelson.columnar.DataType;
@@ -223,7 +225,11 @@ class ResultReaderTest {
     for (byte[] file : files) {
       commit.addResultsBuilder().setRowCount(1).setContent(ByteString.copyFrom(file));
     }
-    return new ResultReader(new ObjectStores(Map.of()), _ -> commit.build(), heapMebibytes << 20);
+    return new ResultReader(
+        new ObjectStores(Map.of()),
+        _ -> commit.build(),
+        read -> BackgroundThreads.getResult(MoreExecutors.newDirectExecutorService().submit(read)),
+        heapMebibytes << 20);
   }
 
   private static ResultReader.PageRequest createJsonRequest(String token) {

@@ -31,11 +31,14 @@ import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.nio.channels.ClosedChannelException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import jdk.net.ExtendedSocketOptions;
@@ -103,6 +106,13 @@ public final class Transport implements AutoCloseable {
   private static EventLoopGroup createThreads(String threadName, int threadCount) {
     return new MultiThreadIoEventLoopGroup(
         threadCount, new DefaultThreadFactory(threadName, true), NioIoHandler.newFactory());
+  }
+
+  /** Returns an executor for each I/O thread that serves connections of {@code kind}. */
+  public List<Executor> listThreads(ConnectionKind kind) {
+    List<Executor> threads = new ArrayList<>();
+    dedicatedThreads.getOrDefault(kind, ioThreads).forEach(threads::add);
+    return threads;
   }
 
   /** Returns the memory that the unsent frames of all connections of this process share. */

@@ -16,6 +16,7 @@ import dev.keelson.storage.ObjectUris;
 import dev.keelson.systemtests.harness.KafkaBillingEndpoints;
 import dev.keelson.systemtests.harness.ProcessCluster;
 import dev.keelson.systemtests.harness.ProxyNetwork;
+import dev.keelson.systemtests.harness.ThreadSuspension;
 import dev.keelson.systemtests.history.Event.Drain;
 import dev.keelson.systemtests.nemesis.InjectedFault;
 import dev.keelson.systemtests.nemesis.MasterNemesis;
@@ -342,9 +343,10 @@ public final class HistoryCheckCommand implements Callable<Integer> {
     }
     Map<String, String> environment = new HashMap<>();
     environment.put(KafkaBillingEndpoints.PASSWORD_VARIABLE, services.password());
-    if (useTinyStores) {
-      environment.put("JDK_JAVA_OPTIONS", "-D%s=true".formatted(StoreSizes.TINY_PROPERTY));
-    }
+    environment.put(
+        "JDK_JAVA_OPTIONS",
+        "%s -D%s=%s"
+            .formatted(ThreadSuspension.JVM_OPTION, StoreSizes.TINY_PROPERTY, useTinyStores));
     return register(
         new ProcessCluster(
             directory.resolve("cluster"),

@@ -28,7 +28,8 @@ public final class MasterNemesis implements Nemesis {
     KILL_LEADER,
     KILL_ALL_MASTERS,
     EMPTY_MASTER_DISK,
-    ROLL_BACK_MASTER_DISK
+    ROLL_BACK_MASTER_DISK,
+    HANG_LEADER_THREAD
   }
 
   private static final Set<Kind> LEADER_KILLS =
@@ -87,6 +88,11 @@ public final class MasterNemesis implements Nemesis {
           faults.restartNodes(
               masterIds.stream().filter(id -> !longLivedIds.contains(id)).toList(),
               random.nextInt(2000));
+      case HANG_LEADER_THREAD -> {
+        return faults
+            .hangThread(leaderId, "leader-(loop|stream|job-.*)|planner-.*", random)
+            .map(_ -> new InjectedFault(Kind.HANG_LEADER_THREAD.name(), leaderId));
+      }
       case EMPTY_MASTER_DISK -> loseAcknowledgedEntries(leaderId, false, random);
       case ROLL_BACK_MASTER_DISK -> loseAcknowledgedEntries(leaderId, true, random);
     }

@@ -29,6 +29,8 @@ public final class WorkerNemesis implements Nemesis {
     BLOCK_DATA_PORT,
     PAUSE_PUBLISHER,
     KILL_PUBLISHER,
+    HANG_PUBLISHER_THREAD,
+    HANG_WORKER_THREAD,
     /** Also replaces the leader, so it is injected only on request. */
     PAUSE_PUBLISHER_THROUGH_FAILOVER;
 
@@ -116,6 +118,22 @@ public final class WorkerNemesis implements Nemesis {
           faults.blockLinks(link -> link.sourceId().equals(workerId), durationMillis);
       case BLOCK_DATA_PORT ->
           faults.blockLinks(link -> link.targetId().equals(workerId), durationMillis);
+      case HANG_PUBLISHER_THREAD -> {
+        for (String candidateId : workerIds) {
+          if (faults.hangThread(candidateId, "publisher-.*", random).isPresent()) {
+            return Optional.of(new InjectedFault(kind.name(), candidateId));
+          }
+        }
+        return Optional.empty();
+      }
+      case HANG_WORKER_THREAD -> {
+        return faults
+            .hangThread(
+                workerId,
+                "(worker-events|worker-control|worker-data|stream|storage-request|background).*",
+                random)
+            .map(_ -> new InjectedFault(kind.name(), workerId));
+      }
       case PAUSE_PUBLISHER, KILL_PUBLISHER, PAUSE_PUBLISHER_THROUGH_FAILOVER -> {
         return injectPublisherFault(kind);
       }

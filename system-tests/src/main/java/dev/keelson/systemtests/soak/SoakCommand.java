@@ -15,6 +15,7 @@ import dev.keelson.examples.nightrun.PeriodicTask;
 import dev.keelson.systemtests.harness.KafkaBillingEndpoints;
 import dev.keelson.systemtests.harness.ProcessCluster;
 import dev.keelson.systemtests.harness.ProxyNetwork;
+import dev.keelson.systemtests.harness.ThreadSuspension;
 import dev.keelson.systemtests.nemesis.MasterNemesis;
 import dev.keelson.systemtests.nemesis.Nemesis;
 import dev.keelson.systemtests.nemesis.Retries;
@@ -118,7 +119,11 @@ public final class SoakCommand implements Callable<Integer> {
                 directory.resolve("cluster"),
                 ClusterSettings.create(3, 4).withWorkerSize(2, MemorySize.parse("1g")),
                 ProxyNetwork.Scope.ALL_LINKS,
-                Map.of(KafkaBillingEndpoints.PASSWORD_VARIABLE, PostgresServer.PASSWORD));
+                Map.of(
+                    KafkaBillingEndpoints.PASSWORD_VARIABLE,
+                    PostgresServer.PASSWORD,
+                    "JDK_JAVA_OPTIONS",
+                    ThreadSuspension.JVM_OPTION));
         KeelsonClient client = cluster.getLocalCluster().createClient(Retries.TIMEOUT);
         SoakLoad load =
             new SoakLoad(

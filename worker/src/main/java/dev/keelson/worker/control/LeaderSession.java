@@ -3,6 +3,7 @@ package dev.keelson.worker.control;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.Parser;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.columnar.StallMonitor;
 import dev.keelson.protocol.control.Heartbeat;
 import dev.keelson.protocol.control.MasterMessage;
 import dev.keelson.protocol.control.Registration;
@@ -74,6 +75,7 @@ public final class LeaderSession implements AutoCloseable {
       WorkerStateFile stateFile,
       StorageCheck storageCheck,
       StallDetector stallDetector,
+      StallMonitor stallMonitor,
       FetchDelays fetchDelays,
       EventLoop loop) {
     this.loop = loop;
@@ -82,6 +84,7 @@ public final class LeaderSession implements AutoCloseable {
     this.transport =
         new Transport(
             credentials, workerId, "worker-control", 1, Map.of(ConnectionKind.HEARTBEAT, 1));
+    transport.listThreads(ConnectionKind.CONTROL).forEach(stallDetector::monitorThread);
     Heartbeat heartbeat =
         Heartbeat.newBuilder()
             .setWorkerId(workerId)
@@ -94,6 +97,7 @@ public final class LeaderSession implements AutoCloseable {
             () ->
                 heartbeat.toBuilder()
                     .setStallCause(stallDetector.getStallCause())
+                    .setHungOperation(stallMonitor.findHangCause().orElse(""))
                     .addAllFetchDelays(fetchDelays.pollDelays())
                     .build(),
             (address, epoch, storage) -> {

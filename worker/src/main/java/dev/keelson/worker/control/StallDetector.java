@@ -1,5 +1,6 @@
 package dev.keelson.worker.control;
 
+import dev.keelson.columnar.ThreadActivity;
 import dev.keelson.worker.runtime.EventLoop;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -8,18 +9,25 @@ import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Detects that the worker cannot carry out commands although its process runs: its event loop or
- * its disk is blocked. Time is counted in checks, so a pause of the whole process is not a stall.
+ * Detects that the worker cannot carry out commands although its process runs: its event loop, an
+ * I/O thread or its disk is blocked. Time is counted in checks, so a pause of the whole process is
+ * not a stall.
  */
 public final class StallDetector implements AutoCloseable {
   public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(20);
 
   private static final Logger logger = LoggerFactory.getLogger(StallDetector.class);
-  private static final int CHECKS_PER_TIMEOUT = 5;
+  private static final int PROBES_PER_TIMEOUT = 5;
+  private static final int CHECKS_PER_PROBE = 4;
+
+  /** A thread that does not even run is stalled sooner than a loop that is busy with one event. */
+  private static final int MAX_INACTIVE_CHECK_COUNT = 6;
 
   /** An event that runs repeatedly on a loop, which is stalled if it starts no further event. */
   private static final class Probe {
@@ -39,7 +47,7 @@ public final class StallDetector implements AutoCloseable {
     boolean checkProgress() {
       long currentCount = loop.getStartedEventCount();
       if (currentCount == eventCount) {
-        return ++failedCheckCount >= CHECKS_PER_TIMEOUT;
+        return ++failedCheckCount >= PROBES_PER_TIMEOUT;
       }
       eventCount = currentCount;
       failedCheckCount = 0;
@@ -48,6 +56,23 @@ public final class StallDetector implements AutoCloseable {
     }
   }
 
+  /** A thread that never blocks, except to wait for its sockets or for its next periodic event. */
+  private static final class MonitoredThread {
+    private final String name = Thread.currentThread().getName();
+    private final ThreadActivity activity = new ThreadActivity(Thread.currentThread());
+    private int failedCheckCount;
+
+    /** Returns whether the thread is stalled. */
+    boolean checkProgress() {
+      failedCheckCount = activity.pollProgress() ? 0 : failedCheckCount + 1;
+      return failedCheckCount >= MAX_INACTIVE_CHECK_COUNT;
+    }
+  }
+
+  private final List<MonitoredThread> threads = new CopyOnWriteArrayList<>();
+  private final Duration checkInterval;
+  private long checkCount;
+  private String probeCause = "";
   private final EventLoop checkLoop = new EventLoop("worker-stall-detector");
   private final EventLoop diskLoop = new EventLoop("worker-disk-probe");
   private final List<Probe> probes;
@@ -60,7 +85,14 @@ public final class StallDetector implements AutoCloseable {
             new Probe(eventLoop, () -> {}, "its event loop" + suffix),
             new Probe(
                 diskLoop, () -> touchDirectory(directory), "a write to " + directory + suffix));
-    checkLoop.scheduleRepeatedly(timeout.dividedBy(CHECKS_PER_TIMEOUT), this::checkProbes);
+    checkInterval = timeout.dividedBy(PROBES_PER_TIMEOUT * CHECKS_PER_PROBE);
+    monitorThread(eventLoop);
+    checkLoop.scheduleRepeatedly(checkInterval, this::checkProgress);
+  }
+
+  /** Treats a hang of the single thread of {@code loop} as a stall of the worker. */
+  public void monitorThread(Executor loop) {
+    loop.execute(() -> threads.add(new MonitoredThread()));
   }
 
   /** Returns why the worker is stalled, or an empty string. Any thread may call it. */
@@ -69,11 +101,22 @@ public final class StallDetector implements AutoCloseable {
   }
 
   /** The disk's probe is last and takes precedence, because it also explains a blocked loop. */
-  private void checkProbes() {
-    String cause = "";
-    for (Probe probe : probes) {
-      if (probe.checkProgress()) {
-        cause = probe.stallCause;
+  private void checkProgress() {
+    if (++checkCount % CHECKS_PER_PROBE == 0) {
+      probeCause = "";
+      for (Probe probe : probes) {
+        if (probe.checkProgress()) {
+          probeCause = probe.stallCause;
+        }
+      }
+    }
+    String cause = probeCause;
+    for (MonitoredThread thread : threads) {
+      if (thread.checkProgress() && cause.isEmpty()) {
+        cause =
+            "its thread %s has been blocked for over %d s"
+                .formatted(
+                    thread.name, checkInterval.multipliedBy(MAX_INACTIVE_CHECK_COUNT).toSeconds());
       }
     }
     boolean isNewStall = stallCause.isEmpty() && !cause.isEmpty();

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.keelson.columnar.BackgroundThreads;
 import dev.keelson.columnar.MemoryReservation;
+import dev.keelson.columnar.MonitoredOperation;
 import dev.keelson.protocol.FailureCodec;
 import dev.keelson.protocol.control.TableCopyCommand;
 import dev.keelson.protocol.control.TableCopyReport;
@@ -33,7 +34,7 @@ public final class TableCopyRuntime implements AutoCloseable {
 
   public void handleCommand(TableCopyCommand command) {
     if (command.hasStart()) {
-      startCopies(command.getStart().getCopiesList());
+      startCopies(command.getStart().getCopiesList(), command.getStart().getStallCount());
     } else {
       cancelCopy(command.getCancelledUri());
     }
@@ -49,7 +50,7 @@ public final class TableCopyRuntime implements AutoCloseable {
     cancelAllCopies();
   }
 
-  private void startCopies(List<TableCopy> group) {
+  private void startCopies(List<TableCopy> group, int stallCount) {
     Map<TableCopy, TableCopier> copiers = new HashMap<>();
     try {
       for (TableCopy copy : group) {
@@ -58,32 +59,43 @@ public final class TableCopyRuntime implements AutoCloseable {
         copiers.put(copy, source.createCopier(copy));
       }
     } catch (RuntimeException e) {
-      group.forEach(
-          copy ->
-              sendReport(
-                  copy, TableCopyReport.newBuilder().setFailure(FailureCodec.encodeFailure(e))));
+      reportFailure(group, e);
       return;
     }
     copiers.forEach((copy, copier) -> copiersByUri.put(copy.getUri(), copier));
     TableCopier firstCopier = requireNonNull(copiers.remove(group.getFirst()));
+    MonitoredOperation operation =
+        services
+            .stallMonitor()
+            .createOperation(
+                "The copy of table %s on worker %s"
+                    .formatted(group.getFirst().getTable().getName(), services.workerId()),
+                stallCount,
+                stall -> {
+                  reportFailure(group, stall.error());
+                  stall.operation().interruptThreads();
+                });
     // If the first copy fails here, the leader cancels the others.
     startThread(
+        operation,
         group.getFirst(),
         firstCopier,
         () -> {
           firstCopier.openSnapshot();
           if (!copiers.isEmpty()) {
-            shareSnapshot(firstCopier.exportSnapshot(), copiers);
+            shareSnapshot(operation, firstCopier.exportSnapshot(), copiers);
           }
         });
   }
 
   /** Starts {@code copiers}, and returns once each has the snapshot or has failed. */
-  private void shareSnapshot(String snapshotName, Map<TableCopy, TableCopier> copiers) {
+  private void shareSnapshot(
+      MonitoredOperation operation, String snapshotName, Map<TableCopy, TableCopier> copiers) {
     CountDownLatch imports = new CountDownLatch(copiers.size());
     copiers.forEach(
         (copy, copier) ->
             startThread(
+                operation,
                 copy,
                 copier,
                 () -> {
@@ -96,11 +108,12 @@ public final class TableCopyRuntime implements AutoCloseable {
     Uninterruptibles.awaitUninterruptibly(imports);
   }
 
-  private void startThread(TableCopy copy, TableCopier copier, Runnable snapshotOpener) {
+  private void startThread(
+      MonitoredOperation operation, TableCopy copy, TableCopier copier, Runnable snapshotOpener) {
     Thread.ofPlatform()
         .name("table-copy")
         .daemon()
-        .start(() -> runCopy(copy, copier, snapshotOpener));
+        .start(operation.prepareTask(() -> runCopy(copy, copier, snapshotOpener)));
   }
 
   private void runCopy(TableCopy copy, TableCopier copier, Runnable snapshotOpener) {
@@ -114,7 +127,7 @@ public final class TableCopyRuntime implements AutoCloseable {
       copier.copyRows(memory);
       sendReport(copy, TableCopyReport.newBuilder().setPhase(TableCopyReport.Phase.FINISHED));
     } catch (RuntimeException | Error e) {
-      sendReport(copy, TableCopyReport.newBuilder().setFailure(FailureCodec.encodeFailure(e)));
+      reportFailure(List.of(copy), e);
     } finally {
       copiersByUri.remove(copy.getUri());
     }
@@ -124,6 +137,12 @@ public final class TableCopyRuntime implements AutoCloseable {
     TableCopier copier = copiersByUri.remove(uri);
     if (copier != null) {
       BackgroundThreads.startDetachedTask("table-copy-cancellation", copier::cancel);
+    }
+  }
+
+  private void reportFailure(List<TableCopy> copies, Throwable error) {
+    for (TableCopy copy : copies) {
+      sendReport(copy, TableCopyReport.newBuilder().setFailure(FailureCodec.encodeFailure(error)));
     }
   }
 

@@ -1,5 +1,7 @@
 package dev.keelson.worker.publish;
 
+import dev.keelson.columnar.MonitoredOperation;
+import dev.keelson.protocol.FailureCodec;
 import dev.keelson.protocol.control.PublishCommand;
 import dev.keelson.protocol.control.PublishRequest;
 import dev.keelson.protocol.control.PublishResponse;
@@ -35,7 +37,7 @@ public final class PublishRuntime implements AutoCloseable {
       FencingToken token = new FencingToken(clusterId, epoch, command.getAttempt());
       threadsByPublisherId
           .computeIfAbsent(command.getPublisherId(), id -> new PublisherThread(id, token))
-          .startRequest(command.getRequest());
+          .startRequest(command.getRequest(), command.getStallCount());
     } else if (command.getIsWithdrawn()) {
       Optional.ofNullable(threadsByPublisherId.get(command.getPublisherId()))
           .ifPresent(PublisherThread::withdrawRequest);
@@ -76,14 +78,37 @@ public final class PublishRuntime implements AutoCloseable {
               Thread.ofPlatform().name("publisher-" + publisherId).daemon().factory());
     }
 
-    void startRequest(PublishRequest request) {
+    void startRequest(PublishRequest request, int stallCount) {
       RequestProgress progress = new RequestProgress();
       unansweredRequest = Optional.of(progress);
+      MonitoredOperation operation =
+          services
+              .stallMonitor()
+              .createOperation(
+                  "The publisher of job %s on worker %s"
+                      .formatted(request.getJobId(), services.workerId()),
+                  stallCount,
+                  stall -> services.eventLoop().execute(() -> handleStall(progress, stall)));
       thread.execute(
-          () -> {
-            publisher.executeRequest(request, progress);
-            services.eventLoop().execute(this::sendResponse);
-          });
+          operation.prepareTask(
+              () -> {
+                publisher.executeRequest(request, progress);
+                services.eventLoop().execute(this::sendResponse);
+              }));
+    }
+
+    /** The stall replaces an earlier failure, because the leader must count it. */
+    private void handleStall(RequestProgress progress, MonitoredOperation.Stall stall) {
+      if (unansweredRequest.equals(Optional.of(progress))) {
+        unansweredRequest = Optional.empty();
+        progress.cancelRequest();
+        responses.accept(
+            progress.getResponse().toBuilder()
+                .setPublisherId(publisherId)
+                .setFailure(FailureCodec.encodeFailure(stall.error()))
+                .build());
+      }
+      stall.operation().interruptThreads();
     }
 
     /** The response is a failure, so the leader closes this publisher next. */

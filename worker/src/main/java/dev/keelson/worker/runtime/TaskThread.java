@@ -85,6 +85,8 @@ public final class TaskThread extends Thread {
 
   private void increaseNiceValue(int increment) {
     ThreadPriority current = priority;
+    // Java's priority has no effect of its own, and selects the pool of BackgroundThreads.
+    setPriority(MIN_PRIORITY);
     if (current != null) {
       current.increaseNiceValue(increment);
     }

@@ -1,5 +1,6 @@
 package dev.keelson.worker.runtime;
 
+import dev.keelson.columnar.StallMonitor;
 import dev.keelson.execution.fragment.TaskContext;
 import dev.keelson.execution.memory.MemoryManager;
 import dev.keelson.protocol.plan.JobSettings;
@@ -21,6 +22,7 @@ public record WorkerServices(
     Path directory,
     Path temporaryDirectory,
     EventLoop eventLoop,
+    StallMonitor stallMonitor,
     WorkerDirectory workers,
     Transport dataTransport,
     ConnectorContext connectorContext,
@@ -36,6 +38,7 @@ public record WorkerServices(
         directory,
         temporaryDirectory,
         eventLoop,
+        stallMonitor,
         workers,
         dataTransport,
         context,

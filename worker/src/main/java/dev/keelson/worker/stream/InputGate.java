@@ -1,5 +1,6 @@
 package dev.keelson.worker.stream;
 
+import dev.keelson.columnar.MonitoredOperation;
 import dev.keelson.protocol.control.Barrier;
 import dev.keelson.protocol.control.ChannelId;
 import java.time.Duration;
@@ -49,7 +50,9 @@ final class InputGate {
   synchronized Delivery takeDelivery() throws InterruptedException {
     while (true) {
       while (readyChannels.isEmpty()) {
-        wait();
+        try (var _ = MonitoredOperation.awaitOtherOperation()) {
+          wait();
+        }
       }
       Channel channel = readyChannels.removeFirst();
       ChannelItem item = channel.items.removeFirst();

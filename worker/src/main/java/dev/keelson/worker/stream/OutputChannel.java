@@ -3,6 +3,7 @@ package dev.keelson.worker.stream;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.columnar.MonitoredOperation;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.RowBatches;
 import dev.keelson.protocol.control.Barrier;
@@ -45,7 +46,9 @@ final class OutputChannel implements BatchConsumer {
   private synchronized Consumer<ChannelItem> acquireCredits(int count) {
     try {
       while (destination == null || creditCount < count) {
-        wait();
+        try (var _ = MonitoredOperation.awaitOtherOperation()) {
+          wait();
+        }
       }
     } catch (InterruptedException e) {
       throw createInterruptionError(e);

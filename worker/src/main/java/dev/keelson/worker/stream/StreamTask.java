@@ -37,6 +37,7 @@ final class StreamTask {
   private final ExecutionContext execution;
   private final StreamTaskId id;
   private final Stage stage;
+  private final String description;
   private final Listener listener;
   private final TaskThread thread;
   private final ReaderWarnings readerWarnings = new ReaderWarnings();
@@ -58,9 +59,12 @@ final class StreamTask {
     this.id = id;
     this.stage = execution.deployment().getPlan().getStages(id.getStageId());
     this.listener = listener;
+    this.description =
+        "Task %d of stage %d of job %s"
+            .formatted(id.getTaskIndex(), id.getStageId(), execution.id().getJobId());
     this.thread =
         new TaskThread(
-            () -> readerWarnings.runTask(this::runTask),
+            () -> prepareOperation(() -> readerWarnings.runTask(this::runTask)).run(),
             "stream-%s-%d-%d"
                 .formatted(execution.id().getJobId(), id.getStageId(), id.getTaskIndex()));
   }
@@ -98,6 +102,21 @@ final class StreamTask {
     statusCpuNanos = cpuNanos;
     input.addToStatus(status);
     return Optional.of(status.build());
+  }
+
+  /** Each step on a state file is an operation of its own, because the task runs on beside it. */
+  private Runnable prepareOperation(Runnable work) {
+    return execution
+        .services()
+        .stallMonitor()
+        .createOperation(
+            description,
+            execution.deployment().getStallCount(),
+            stall -> {
+              listener.handleFailure(stall.error());
+              stall.operation().interruptThreads();
+            })
+        .prepareTask(work);
   }
 
   private void runTask() {
@@ -147,7 +166,7 @@ final class StreamTask {
         execution.deployment().getCheckpoint(),
         KeyGroupRange.ofTask(id.getTaskIndex(), execution.topology().getTaskCount(id.getStageId())),
         execution.stateFiles(),
-        execution.stateExecutor(),
+        work -> execution.stateExecutor().execute(prepareOperation(work)),
         StoreSizes.chooseSizes(
             id.getTaskIndex(), execution.deployment().getCheckpoint().getCheckpointId()));
   }

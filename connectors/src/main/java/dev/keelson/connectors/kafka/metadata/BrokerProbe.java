@@ -2,6 +2,7 @@ package dev.keelson.connectors.kafka.metadata;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.keelson.columnar.BackgroundThreads;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -13,7 +14,6 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import org.apache.kafka.clients.ClientUtils;
 import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.common.KafkaException;
@@ -86,8 +86,7 @@ final class BrokerProbe {
     }
     int timeoutMillis = configuration.getInt(AdminClientConfig.DEFAULT_API_TIMEOUT_MS_CONFIG);
     try (ExecutorService executor =
-        Executors.newThreadPerTaskExecutor(
-            Thread.ofPlatform().name("kafka-probe").daemon().factory())) {
+        BackgroundThreads.createExecutor("kafka-probe", probes.size())) {
       return executor.invokeAny(probes, timeoutMillis, MILLISECONDS);
     } catch (java.util.concurrent.TimeoutException _) {
       throw new TimeoutException("No broker answered within %d ms".formatted(timeoutMillis));

@@ -2,6 +2,7 @@ package dev.keelson.execution.stream.state;
 
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.columnar.MonitoredOperation;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -56,7 +57,7 @@ public final class Futures {
   }
 
   static <T> T awaitResult(CompletableFuture<T> future) {
-    try {
+    try (var _ = MonitoredOperation.awaitOtherOperation()) {
       return future.get();
     } catch (ExecutionException e) {
       throw e.getCause() instanceof KeelsonException cause
@@ -68,7 +69,7 @@ public final class Futures {
   }
 
   static void acquirePermits(Semaphore semaphore, int permitCount) {
-    try {
+    try (var _ = MonitoredOperation.awaitOtherOperation()) {
       semaphore.acquire(permitCount);
     } catch (InterruptedException e) {
       throw createInterruptionError(e);

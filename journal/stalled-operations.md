@@ -1,0 +1,61 @@
+# Replacing operations that stop advancing
+
+## Problem
+
+In one of three long fault histories, a worker's threads deadlocked while it sent heartbeats and answered health probes. It hosted the publishers, so no commit succeeded for the remaining 8 minutes, although four other workers were healthy.
+A running publication had no deadline, and each retry and each new leader chose the same worker. [Removing that deadlock](platform-threads.md) fixes one cause. A hung mount or another deadlock has the same effect.
+
+A list of what the cluster waits for showed the same gap nearly everywhere:
+
+| Wait | Limit before | Now |
+|---|---|---|
+| Verification, publication, probe, cleanup | None | Monitored |
+| Stream restore, barrier, snapshot, state upload | None, apart from a probe of the storage | Monitored |
+| Table copy | None | Monitored |
+| Worker's event loop | 20 s | 6 s if its thread does not run |
+| Worker's network threads for commands | None: the check of the connection ran on the hung thread | 6 s |
+| Worker's network threads for streams | The peers' timeouts | 6 s |
+| Leader's two event loops, a job's step, a result read | None | Monitored |
+| Planning | 4 minutes, and then the job failed | Monitored |
+| Batch task | Backup attempts, and 5 minutes | Unchanged |
+| An append to the master log | 15 s | Unchanged |
+
+## Options
+
+The hard part is to tell a hang from a PostgreSQL statement that takes an hour, a lock wait, a sink that is down or a slow operator. None of those may be replaced in a loop.
+
+| Option | Assessment |
+|---|---|
+| A deadline per operation, doubled after each replacement | It terminates, but aborts a statement of 60 s three times, and restarts a job for a slow checkpoint. Kept only as the fallback. |
+| Progress calls in the code | Every connector and operator needs them, and a missing one causes false restarts. A long statement still needs a second connection that asks the server about it. |
+| The leader times out when progress reports stop | It needs traffic and timers for healthy operations, and the leader must subtract its own pauses. It also loses what the publisher knows: whether it has sent its write. |
+| The node samples the operation's threads, and fails the operation itself | Chosen. |
+
+A thread makes progress if its CPU time or allocation has changed, if it is in a socket call, or if it is in a declared wait for another monitored operation. No connector or operator needed a change.
+Socket calls count because each client already has a timeout or a watchdog, and because another node would wait for the same server. Kafka's clients wait on other threads, so a wait inside them counts too.
+Declared waits make only the cause of a stall fail: a task that waits for a channel is exempt, and the task at the other end is not. For the same reason each step on a state file is its own operation.
+Otherwise a source task that keeps polling would hide its hung upload.
+
+The stall becomes an ordinary failure with the code `OPERATION_STALLED`, so the existing code abandons the publisher, raises the token and avoids the worker. The publisher's gate refuses further writes,
+and its response says which writes are in doubt. The leader only counts the stalls and sends that count with the next attempt. The first replacement keeps the timeout of 8 s, because a stream task keeps its timeout for life.
+
+The worker names a replaced operation in its heartbeats for as long as its threads stay blocked. That excludes the worker, and a new leader learns it from the first heartbeat.
+
+## Wrong guesses
+
+- The first design monitored an operation from the moment a thread entered it. A hung idle thread never starts its next task, so an operation now counts from its submission.
+- A thread that waits for a class's initialization is `RUNNABLE`, so thread states cannot replace the CPU time.
+- The leader was to resign for any stall. A script that reads a hung mount would then depose every master in turn, so a thread in a system call is exempt there.
+- A wait for a thread that the operation had not started through `BackgroundThreads` looks like a hang. An outage of Kafka showed one such case, the probe of the bootstrap servers, which stalled a publisher twice.
+- The exclusion first ended a minute after the thread had continued. It now ends with the next heartbeat.
+
+## Results
+
+In `HungThreadTest`, on a machine with a load average of 40 on 32 cores, the greatest lag of a stream was 9.7 s with a hung publisher and 10.1 s with a hung task (one run each). Before, neither recovered.
+
+## What is left
+
+- An endless loop counts as progress. A limit on the CPU time between two storage or sink requests would catch it for publishers.
+- The threads that scan monitored directories, compact Delta tables and collect garbage are not monitored. Their hang shows as lag or as growing storage.
+- A worker whose thread never returns stays excluded until an operator restarts it. It could drain and exit where a supervisor restarts it.
+- A path to a sink that is silent for one worker only still takes the client's timeout.
