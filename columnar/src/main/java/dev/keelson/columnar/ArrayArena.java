@@ -26,6 +26,8 @@ public final class ArrayArena {
   private final boolean reusesArrays;
   private final List<long[]> arrays = new ArrayList<>();
 
+  private long generation;
+
   private ArrayArena(boolean reusesArrays) {
     this.reusesArrays = reusesArrays;
   }
@@ -50,14 +52,50 @@ public final class ArrayArena {
     return array;
   }
 
+  /**
+   * Invalidates the arrays that are not in {@code batch}, so that its consumer can reuse them while
+   * they are in the processor's cache. It does nothing if the batch is packed.
+   */
+  public void releaseOtherArrays(RowBatch batch) {
+    for (int index = arrays.size() - 1; index >= 0 && !batch.isPacked(); index--) {
+      if (!containsArray(batch, arrays.get(index))) {
+        releaseArray(arrays.remove(index));
+      }
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality") // The identity of an array decides who may reuse it.
+  private static boolean containsArray(RowBatch batch, long[] array) {
+    for (int index = 0; index < batch.getColumnCount(); index++) {
+      Column column = batch.getColumn(index);
+      if ((column instanceof LongColumn longs && longs.getValues() == array)
+          || (column instanceof Int128Column decimals
+              && (decimals.getHighWords() == array || decimals.getLowWords() == array))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns a number that changes whenever this arena invalidates its arrays. */
+  long getGeneration() {
+    return generation;
+  }
+
   /** Invalidates every array that {@link #allocateLongs} has returned. */
   public void releaseArrays() {
-    while (!arrays.isEmpty()) {
-      long[] array = arrays.removeLast();
-      if (POISONS_ARRAYS) {
-        Arrays.fill(array, POISON);
-      }
-      ArrayPool.LONGS.releaseArray(array);
+    if (reusesArrays) {
+      generation++;
     }
+    while (!arrays.isEmpty()) {
+      releaseArray(arrays.removeLast());
+    }
+  }
+
+  private static void releaseArray(long[] array) {
+    if (POISONS_ARRAYS) {
+      Arrays.fill(array, POISON);
+    }
+    ArrayPool.LONGS.releaseArray(array);
   }
 }

@@ -29,9 +29,9 @@ public final class ArrayPool<A> {
 
   public static final ArrayPool<byte[]> BYTES =
       new ArrayPool<>(byte[]::new, Byte.BYTES, CAPACITY_BYTES / 16);
-  static final ArrayPool<int[]> INTS =
+  public static final ArrayPool<int[]> INTS =
       new ArrayPool<>(int[]::new, Integer.BYTES, CAPACITY_BYTES / 8);
-  static final ArrayPool<long[]> LONGS =
+  public static final ArrayPool<long[]> LONGS =
       new ArrayPool<>(long[]::new, Long.BYTES, CAPACITY_BYTES * 13 / 16);
 
   private final IntFunction<A> allocator;

@@ -8,9 +8,9 @@ import java.util.zip.CRC32C;
  *
  * <pre>
  * block   = payloadLength:int32 payload crc32c(payload):int32
- * payload = rowCount:varint columnCount:varint columnHeader:byte* [bitCount:varint rows] column*
- *           (columnIndex:varint referenceIndex:varint factor:varint column)*
- * column  = values | valueCount:varint [rowIndexes values] | [entryCount:varint strings] field+
+ * payload = rowCount:varint columnCount:varint columnHeader:byte* layout rows column*
+ * layout  = ([entryCount:varint strings] field+)* (columnIndex:varint referenceIndex:varint factor:varint)*
+ * column  = values | valueCount:varint [rowIndexes values]
  * values  = [nullBitmap] (integers | highWords lowWords | strings | entryCount:varint strings indexes)
  *           | runCount:varint integers lengths
  * rows    = the first 64 bits of every row, then the next 64, ..., then the bit-packed remainders
@@ -21,11 +21,12 @@ import java.util.zip.CRC32C;
  * in a dictionary column an index. Blocks can be concatenated. The container of the blocks carries
  * the format version.
  *
- * <p>Only {@link PackedBlockEncoder} writes the second and third form of a column. The second is
- * for a column that is mostly NULL. In the third, each field is the header of a {@link
- * PackedField}, whose codes are the next bits of each of the packed {@code rows}. It may also end a
- * block with {@link ColumnPrediction}s, which count as columns and have their own column headers.
- * The column of a prediction has the remainders of its outliers.
+ * <p>The layout and the rows are empty unless {@link PackedBlockEncoder} wrote the block. The
+ * {@link RowLayout} describes each inline column, which has no further bytes: its fields are the
+ * headers of {@link PackedField}s, whose codes are the next bits of each row. Then come the {@link
+ * ColumnPrediction}s, which count as the last columns and have their own column headers. The second
+ * form of a column is for one that is mostly NULL, and for the remainders of a prediction's
+ * outliers.
  */
 public final class BatchCodec {
   /** The size of a block's length and checksum. */

@@ -17,6 +17,16 @@ public interface BatchConsumer {
   }
 
   /**
+   * Returns whether this consumer gains from batches whose rows are still packed, because it packs
+   * them again. Such a batch unpacks each column when it is first read, so any consumer can read
+   * it, but not after {@link #addBatch} has returned. It is therefore never passed to a consumer
+   * that {@link #retainsBatches}. See journal/row-layouts.md.
+   */
+  default boolean prefersPackedRows() {
+    return false;
+  }
+
+  /**
    * Returns the columns by which this consumer groups its rows, or none. It can finish its groups
    * early if {@link #finishGroups} names some of these.
    */
@@ -32,6 +42,15 @@ public interface BatchConsumer {
 
   /** Returns a consumer that calls {@code action}, which must not retain the batches. */
   static BatchConsumer createNonRetaining(BatchConsumer action) {
+    return createNonRetaining(action, false);
+  }
+
+  /** Like {@link #createNonRetaining}, for an {@code action} that {@link #prefersPackedRows}. */
+  static BatchConsumer createPacking(BatchConsumer action) {
+    return createNonRetaining(action, true);
+  }
+
+  private static BatchConsumer createNonRetaining(BatchConsumer action, boolean prefersPackedRows) {
     return new BatchConsumer() {
       @Override
       public void addBatch(RowBatch batch) {
@@ -41,6 +60,11 @@ public interface BatchConsumer {
       @Override
       public boolean retainsBatches() {
         return false;
+      }
+
+      @Override
+      public boolean prefersPackedRows() {
+        return prefersPackedRows;
       }
     };
   }

@@ -1,35 +1,41 @@
 package dev.keelson.columnar;
 
 import static dev.keelson.columnar.ByteReader.createCorruptionError;
+import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Decodes blocks in the format of {@link BatchCodec} and merges them into batches. All blocks must
- * have the layouts of the first. Corrupt input throws {@code CORRUPT_DATA}, after which the decoder
- * must be discarded. Not thread-safe.
+ * have the column types of the first. Corrupt input throws {@code CORRUPT_DATA}, after which the
+ * decoder must be discarded. Not thread-safe.
  */
 public final class BatchDecoder {
+  /** Rows stay packed while layouts without a union end at most one batch per this many rows. */
+  private static final int MIN_ROWS_PER_CONFLICT = RowBatch.TARGET_ROW_COUNT;
+
+  private static final int IGNORED_CONFLICT_COUNT = 4;
 
   private final int expectedRowCount;
   private final ArrayArena arena;
-  private final IntegerCodec integerCodec = new IntegerCodec();
-  private final NullBitmap nulls = new NullBitmap();
-  private final RunLengthCodec runLengthCodec = new RunLengthCodec();
-  private @Nullable RowBatchBuilder builder;
-  private long[] integers = {};
-  private int[] offsets = {0};
-  private final long[] range = new long[2];
+  private final ColumnDecoder columnDecoder = new ColumnDecoder();
+  private boolean keepsRowsPacked;
+  private long totalRowCount;
+  private long conflictCount;
 
-  // The packed rows of the current block, at their indexes in the pending batch; their size in
-  // bits;
-  // and the offset of the next field.
+  /** That of the current block. */
+  private @Nullable RowLayout layout;
+
+  // The pending rows are in the second of these if it exists.
+  private @Nullable RowBatchBuilder builder;
+  private @Nullable PackedBatchBuilder packedBuilder;
+
+  /** The packed rows of the current block, at their indexes in {@link #builder}. */
   private RowWords packedRows = new RowWords(0);
-  private int rowBitCount;
-  private int bitOffset;
+
+  private long[] entries = {};
 
   /** The rows for which the pending batch is allocated. */
   private int capacityRowCount;
@@ -45,8 +51,21 @@ public final class BatchDecoder {
     this.arena = arena;
   }
 
+  /**
+   * Creates a decoder for {@link #readBlock(ByteReader, BatchConsumer)} with {@code consumer}. It
+   * reuses arrays and keeps rows packed as far as that consumer permits.
+   */
+  public static BatchDecoder forConsumer(int expectedRowCount, BatchConsumer consumer) {
+    BatchDecoder decoder = new BatchDecoder(expectedRowCount, ArrayArena.forConsumer(consumer));
+    decoder.keepsRowsPacked = consumer.prefersPackedRows() && !consumer.retainsBatches();
+    return decoder;
+  }
+
   /** Returns the number of rows read since the last {@link #buildBatch}. */
   public int getRowCount() {
+    if (packedBuilder != null) {
+      return packedBuilder.getRowCount();
+    }
     return builder == null ? 0 : builder.getRowCount();
   }
 
@@ -55,7 +74,7 @@ public final class BatchDecoder {
     if (builder == null) {
       throw new IllegalStateException("No block has been read");
     }
-    return builder.build();
+    return packedBuilder == null ? builder.build() : packedBuilder.buildBatch();
   }
 
   /**
@@ -77,11 +96,18 @@ public final class BatchDecoder {
         || computePendingStringBytes() > RowBatch.TARGET_BYTE_COUNT) {
       flush(consumer);
     }
-    readColumns(payload, rowCount);
+    int headersStart = readLayout(payload, rowCount);
+    if (keepsRowsPacked) {
+      selectBuilder(requireNonNull(layout), consumer);
+    }
+    readRows(payload, headersStart, rowCount);
     return rowCount;
   }
 
   private long computePendingStringBytes() {
+    if (packedBuilder != null) {
+      return packedBuilder.computeStringBytes();
+    }
     long byteCount = 0;
     for (int index = 0; builder != null && index < builder.getColumnCount(); index++) {
       byteCount +=
@@ -90,6 +116,22 @@ public final class BatchDecoder {
               : 0;
     }
     return byteCount;
+  }
+
+  /** Ends the pending batch unless a block of {@code blockLayout} can be added to it. */
+  private void selectBuilder(RowLayout blockLayout, BatchConsumer consumer) {
+    if (packedBuilder == null ? getRowCount() > 0 : packedBuilder.trySelectLayout(blockLayout)) {
+      return;
+    }
+    conflictCount += getRowCount() > 0 ? 1 : 0;
+    flush(consumer);
+    keepsRowsPacked =
+        conflictCount <= IGNORED_CONFLICT_COUNT + totalRowCount / MIN_ROWS_PER_CONFLICT;
+    packedBuilder = null;
+    if (keepsRowsPacked && blockLayout.isRecodable()) {
+      packedBuilder = new PackedBatchBuilder(blockLayout, columnDecoder, arena);
+      packedBuilder.trySelectLayout(blockLayout);
+    }
   }
 
   /** Passes the pending rows, if there are any, to {@code consumer}. */
@@ -104,7 +146,8 @@ public final class BatchDecoder {
   /** Reads one block and adds its rows to the pending rows. */
   public void readBlock(ByteReader input) {
     ByteReader payload = readPayload(input);
-    readColumns(payload, payload.readCount(BatchCodec.MAX_BLOCK_ROW_COUNT));
+    int rowCount = payload.readCount(BatchCodec.MAX_BLOCK_ROW_COUNT);
+    readRows(payload, readLayout(payload, rowCount), rowCount);
   }
 
   /** Skips one block after verifying its checksum, and returns its row count. */
@@ -121,19 +164,24 @@ public final class BatchDecoder {
     return new ByteReader(input.getArray(), start, start + length);
   }
 
-  private void readColumns(ByteReader input, int rowCount) {
+  /** Sets {@link #layout}, and returns the position of the block's column headers. */
+  private int readLayout(ByteReader input, int rowCount) {
+    totalRowCount += rowCount;
     int headerCount = input.readCount(input.getRemainingBytes());
     int headersStart = input.skipBytes(headerCount);
-    byte[] bytes = input.getArray();
-    int columnCount = headerCount;
-    while (columnCount > 0
-        && (bytes[headersStart + columnCount - 1] & BatchCodec.IS_PREDICTION) != 0) {
-      columnCount--;
+    if (layout == null || !layout.trySkipLayout(input, headersStart, headerCount)) {
+      layout = RowLayout.readLayout(input, headersStart, headerCount, columnDecoder);
+      checkColumnTypes(layout);
     }
+    return headersStart;
+  }
+
+  private void checkColumnTypes(RowLayout blockLayout) {
+    int columnCount = blockLayout.getColumnCount();
     if (builder == null) {
       List<ColumnLayout> layouts = new ArrayList<>();
       for (int index = 0; index < columnCount; index++) {
-        layouts.add(getLayout(bytes[headersStart + index] & 0xFF));
+        layouts.add(blockLayout.getColumnLayout(index));
       }
       builder = new RowBatchBuilder(layouts, 0);
     }
@@ -141,63 +189,27 @@ public final class BatchDecoder {
       throw createCorruptionError(
           "a block has %d columns; expected %d".formatted(columnCount, builder.getColumnCount()));
     }
+    for (int index = 0; index < columnCount; index++) {
+      ColumnLayout expectedLayout = builder.getColumnBuilder(index).getLayout();
+      if (blockLayout.getColumnLayout(index) != expectedLayout) {
+        throw createCorruptionError(
+            "a column is %s; expected %s"
+                .formatted(blockLayout.getColumnLayout(index), expectedLayout));
+      }
+    }
+  }
+
+  private void readRows(ByteReader input, int headersStart, int rowCount) {
     capacityRowCount =
-        builder.isEmpty()
+        getRowCount() == 0
             ? computeCapacity(rowCount)
-            : Math.max(capacityRowCount, builder.getRowCount() + rowCount);
-    int flags = 0;
-    for (int index = 0; index < columnCount; index++) {
-      flags |= bytes[headersStart + index];
+            : Math.max(capacityRowCount, getRowCount() + rowCount);
+    RowLayout blockLayout = requireNonNull(layout);
+    if (packedBuilder != null) {
+      packedBuilder.readBlock(input, blockLayout, headersStart, rowCount, capacityRowCount);
+    } else {
+      unpackColumns(input, blockLayout, headersStart, rowCount, requireNonNull(builder));
     }
-    if ((flags & BatchCodec.IS_INLINE) != 0) {
-      readPackedRows(input, builder.getRowCount(), rowCount);
-    }
-    for (int index = 0; index < columnCount; index++) {
-      readColumn(
-          input, bytes[headersStart + index] & 0xFF, rowCount, builder.getColumnBuilder(index));
-    }
-    for (int index = columnCount; index < headerCount; index++) {
-      restorePredictedColumn(
-          input, bytes[headersStart + index] & 0xFF, headersStart, rowCount, builder);
-    }
-    builder.finishRows(rowCount);
-  }
-
-  /** Reads a prediction, and applies it to the last {@code count} rows of its column. */
-  private void restorePredictedColumn(
-      ByteReader input, int header, int headersStart, int count, RowBatchBuilder rows) {
-    ColumnPrediction prediction = ColumnPrediction.readHeader(input, rows.getColumnCount());
-    if (getLayout(header) != ColumnLayout.LONG
-        || !(rows.getColumnBuilder(prediction.columnIndex()) instanceof LongColumnBuilder column)
-        || !(rows.getColumnBuilder(prediction.referenceIndex())
-            instanceof LongColumnBuilder reference)) {
-      throw createCorruptionError(prediction + " needs columns of 64-bit values");
-    }
-    int start = column.rowCount - count;
-    int nullFlags = BatchCodec.HAS_NULLS | BatchCodec.IS_SPARSE;
-    boolean hasNulls = (input.getArray()[headersStart + prediction.columnIndex()] & nullFlags) != 0;
-    prediction.restoreValues(
-        column.values,
-        hasNulls ? column.getWritableNulls() : null,
-        reference.values,
-        start,
-        start + count);
-    PackedColumn.Sparse outliers = readSparseValues(input, header, count);
-    for (int index = 0; outliers != null && index < outliers.rowIndexes().length; index++) {
-      column.values[start + outliers.rowIndexes()[index]] +=
-          ((LongColumn) outliers.values()).getLong(index);
-    }
-  }
-
-  private void readPackedRows(ByteReader input, int offset, int count) {
-    // The header of a field has at least two bytes.
-    rowBitCount =
-        input.readCount(Math.clamp(Long.SIZE / 2L * input.getRemainingBytes(), 0, 1 << 30));
-    if (packedRows.getRowCapacity() < capacityRowCount) {
-      packedRows = new RowWords(capacityRowCount);
-    }
-    packedRows.readRows(input, offset, count, rowBitCount);
-    bitOffset = 0;
   }
 
   /** Returns room for a whole number of blocks like the first, since allocation is a large cost. */
@@ -209,175 +221,83 @@ public final class BatchDecoder {
         : Math.min(RowBatch.TARGET_ROW_COUNT, blockCount * blockRowCount * 17 / 16);
   }
 
-  private static ColumnLayout getLayout(int header) {
-    return switch (header & BatchCodec.ENCODING_MASK) {
-      case BatchCodec.LONG_ENCODING, BatchCodec.RUN_LENGTH_ENCODING -> ColumnLayout.LONG;
-      case BatchCodec.INT128_ENCODING -> ColumnLayout.INT128;
-      case BatchCodec.PLAIN_BYTES_ENCODING, BatchCodec.DICTIONARY_ENCODING -> ColumnLayout.BYTES;
-      default -> throw createCorruptionError("the column header is " + header);
-    };
-  }
-
-  private void readColumn(ByteReader input, int header, int count, ColumnBuilder target) {
-    if (getLayout(header) != target.getLayout()) {
-      throw createCorruptionError(
-          "a column is %s; expected %s".formatted(getLayout(header), target.getLayout()));
+  private void unpackColumns(
+      ByteReader input, RowLayout blockLayout, int headersStart, int count, RowBatchBuilder rows) {
+    if (packedRows.getRowCapacity() < capacityRowCount) {
+      packedRows = new RowWords(capacityRowCount);
     }
-    target.reserveCapacity(capacityRowCount, arena);
-    if ((header & BatchCodec.IS_INLINE) != 0) {
-      readInlineColumn(input, (header & BatchCodec.HAS_NULLS) != 0, count, target);
-    } else if ((header & BatchCodec.IS_SPARSE) != 0) {
-      readSparseColumn(input, header, count, target);
-    } else {
-      readValues(input, header, count, target);
-    }
-  }
-
-  private void readInlineColumn(
-      ByteReader input, boolean hasNulls, int count, ColumnBuilder target) {
-    int start = target.rowCount;
-    int end = start + count;
-    boolean[] flags = hasNulls ? target.getWritableNulls() : null;
-    switch (target) {
-      case LongColumnBuilder longs -> readField(input, start, end, longs.values, flags);
-      case Int128ColumnBuilder decimals -> {
-        readField(input, start, end, decimals.highWords, flags);
-        readField(input, start, end, decimals.lowWords, flags);
-      }
-      case BytesColumnBuilder strings -> {
-        int entryCount = input.readCount(BytesDictionary.MAX_ENTRY_COUNT);
-        readOffsets(input, false, entryCount);
-        if (integers.length < end) {
-          integers = new long[capacityRowCount];
-        }
-        readField(input, start, end, integers, flags);
-        appendEntries(input, entryCount, start, count, strings);
+    packedRows.readRows(input, rows.getRowCount(), count, blockLayout.getBitCount());
+    byte[] bytes = input.getArray();
+    int bitOffset = 0;
+    for (int index = 0; index < rows.getColumnCount(); index++) {
+      ColumnBuilder target = rows.getColumnBuilder(index);
+      target.reserveCapacity(capacityRowCount, arena);
+      int header = bytes[headersStart + index] & 0xFF;
+      PackedColumn.Inline inline = blockLayout.findInlineColumn(index);
+      if (inline != null) {
+        unpackInlineColumn(inline, bitOffset, count, target);
+        bitOffset += inline.getBitCount();
+      } else if (blockLayout.isSparse(index)) {
+        readSparseColumn(input, header, count, target.getLayout()).appendTo(target, count);
+      } else {
+        columnDecoder.readValues(input, header, count, target);
       }
     }
-    target.rowCount = end;
+    int headerPosition = headersStart + rows.getColumnCount();
+    for (ColumnPrediction prediction : blockLayout.getPredictions()) {
+      LongColumnBuilder column =
+          (LongColumnBuilder) rows.getColumnBuilder(prediction.columnIndex());
+      LongColumnBuilder reference =
+          (LongColumnBuilder) rows.getColumnBuilder(prediction.referenceIndex());
+      int nullFlags = BatchCodec.HAS_NULLS | BatchCodec.IS_SPARSE;
+      boolean hasNulls = (bytes[headersStart + prediction.columnIndex()] & nullFlags) != 0;
+      int start = rows.getRowCount();
+      prediction.restoreValues(
+          column.values,
+          hasNulls ? column.getWritableNulls() : null,
+          reference.values,
+          start,
+          start + count);
+      readSparseColumn(input, bytes[headerPosition++] & 0xFF, count, ColumnLayout.LONG)
+          .addValuesTo(column.values, start);
+    }
+    rows.finishRows(count);
   }
 
-  private void readField(
-      ByteReader input, int start, int end, long[] values, boolean @Nullable [] flags) {
-    PackedField field = PackedField.readHeader(input, flags != null);
-    if (field.width() > rowBitCount - bitOffset) {
-      throw createCorruptionError(
-          "a field ends at bit %d of a row of %d bits"
-              .formatted(bitOffset + field.width(), rowBitCount));
-    }
-    field.unpackValues(packedRows, bitOffset, start, end, values, flags);
-    bitOffset += field.width();
-  }
-
-  private void readSparseColumn(ByteReader input, int header, int count, ColumnBuilder target) {
-    PackedColumn.Sparse sparse = readSparseValues(input, header, count);
-    if (sparse == null) {
-      target.appendNulls(count);
-    } else {
-      sparse.appendTo(target, count);
-    }
-  }
-
-  /** Returns null if all {@code count} rows are NULL. */
-  private PackedColumn.@Nullable Sparse readSparseValues(ByteReader input, int header, int count) {
-    int valueCount = input.readCount(count);
-    if (valueCount == 0) {
-      return null;
-    }
-    readIntegers(input, false, valueCount);
-    int[] rowIndexes = new int[valueCount];
-    for (int index = 0; index < valueCount; index++) {
-      if (integers[index] >= count || integers[index] <= (index == 0 ? -1 : integers[index - 1])) {
-        throw createCorruptionError(
-            "the row indexes of a sparse column do not ascend from 0 to " + count);
-      }
-      rowIndexes[index] = (int) integers[index];
-    }
-    ColumnBuilder values = ColumnBuilder.create(getLayout(header), 0);
-    values.reserveCapacity(valueCount);
-    readValues(input, header, valueCount, values);
+  private PackedColumn.Sparse readSparseColumn(
+      ByteReader input, int header, int count, ColumnLayout columnLayout) {
+    ColumnBuilder values = ColumnBuilder.create(columnLayout, 0);
+    int[] rowIndexes = columnDecoder.readSparseValues(input, header, count, values);
     return new PackedColumn.Sparse(values.build(), rowIndexes);
   }
 
-  private void readValues(ByteReader input, int header, int count, ColumnBuilder target) {
-    int offset = target.rowCount;
-    boolean hasNulls = (header & BatchCodec.HAS_NULLS) != 0;
-    if (hasNulls) {
-      nulls.readBits(input, count);
-      nulls.storeFlags(target.getWritableNulls(), offset);
-    }
-    if (target instanceof LongColumnBuilder longs) {
-      if (header == BatchCodec.RUN_LENGTH_ENCODING) {
-        runLengthCodec.readRuns(input, longs.values, offset, count);
-      } else {
-        readWords(input, hasNulls, longs.values, offset, count);
+  private void unpackInlineColumn(
+      PackedColumn.Inline column, int bitOffset, int count, ColumnBuilder target) {
+    int start = target.rowCount;
+    int end = start + count;
+    boolean[] flags = column.isNullable() ? target.getWritableNulls() : null;
+    PackedField field = column.fields().getFirst();
+    switch (target) {
+      case LongColumnBuilder longs ->
+          field.unpackValues(packedRows, bitOffset, start, end, longs.values, flags);
+      case Int128ColumnBuilder decimals -> {
+        field.unpackValues(packedRows, bitOffset, start, end, decimals.highWords, flags);
+        PackedField lowField = column.fields().getLast();
+        lowField.unpackValues(
+            packedRows, bitOffset + field.width(), start, end, decimals.lowWords, flags);
       }
-      target.rowCount += count;
-    } else if (target instanceof Int128ColumnBuilder decimals) {
-      readWords(input, hasNulls, decimals.highWords, offset, count);
-      readWords(input, hasNulls, decimals.lowWords, offset, count);
-      target.rowCount += count;
-    } else if ((header & BatchCodec.ENCODING_MASK) == BatchCodec.DICTIONARY_ENCODING) {
-      readDictionaryColumn(input, count, (BytesColumnBuilder) target);
-    } else {
-      readOffsets(input, hasNulls, count);
-      ((BytesColumnBuilder) target).appendConsecutiveEntries(input.getArray(), offsets, 0, count);
+      case BytesColumnBuilder strings -> {
+        BytesColumn dictionary = requireNonNull(column.dictionary());
+        if (entries.length < end) {
+          entries = new long[capacityRowCount];
+        }
+        field.unpackValues(packedRows, bitOffset, start, end, entries, flags);
+        int entryCount = dictionary.getRowCount();
+        columnDecoder.checkEntries(entries, start, count, entryCount);
+        strings.appendDecodedEntries(
+            dictionary.getData(), dictionary.getOffsets(), entryCount, entries, start, count);
+      }
     }
-  }
-
-  private void readWords(ByteReader input, boolean hasNulls, long[] words, int offset, int count) {
-    if (hasNulls) {
-      Arrays.fill(words, offset, offset + count, 0);
-      integerCodec.readNullable(input, nulls, words, offset);
-    } else {
-      IntegerCodec.readLongs(input, words, offset, count);
-    }
-  }
-
-  private void readDictionaryColumn(ByteReader input, int count, BytesColumnBuilder target) {
-    int entryCount = input.readCount(count);
-    readOffsets(input, false, entryCount);
-    readIntegers(input, false, count);
-    appendEntries(input, entryCount, 0, count, target);
-  }
-
-  /** Appends the entries {@code integers[start..start + count)} of the strings read last. */
-  private void appendEntries(
-      ByteReader input, int entryCount, int start, int count, BytesColumnBuilder target) {
-    BitPacking.findRange(integers, start, count, range);
-    if (range[0] < 0 || range[1] >= entryCount) {
-      throw createCorruptionError(
-          "dictionary indexes are %d to %d; expected less than %d"
-              .formatted(range[0], range[1], entryCount));
-    }
-    target.appendDecodedEntries(input.getArray(), offsets, entryCount, integers, start, count);
-  }
-
-  /** Skips {@code count} strings and stores their positions in the input in {@code offsets}. */
-  private void readOffsets(ByteReader input, boolean hasNulls, int count) {
-    readIntegers(input, hasNulls, count);
-    if (offsets.length <= count) {
-      offsets = new int[integers.length + 1];
-    }
-    int start = input.getPosition();
-    long byteCount = 0;
-    long lengthBits = 0;
-    for (int index = 0; index < count; index++) {
-      offsets[index] = start + (int) byteCount;
-      byteCount += integers[index];
-      lengthBits |= integers[index];
-    }
-    if (lengthBits < 0 || lengthBits > Integer.MAX_VALUE) {
-      throw createCorruptionError("a string length is out of range");
-    }
-    input.skipBytes(byteCount);
-    offsets[count] = input.getPosition();
-  }
-
-  private void readIntegers(ByteReader input, boolean hasNulls, int count) {
-    if (integers.length < count) {
-      integers = new long[count + count / 4];
-    }
-    readWords(input, hasNulls, integers, 0, count);
+    target.rowCount = end;
   }
 }

@@ -24,9 +24,9 @@ public final class BlockScatterer implements AutoCloseable {
   private final int[] keyColumns;
   private final int partitionCount;
   private final Partitioner partitioner;
+  private final BatchConsumer consumer = BatchConsumer.createPacking(this::addBatch);
   private final BatchDecoder decoder =
-      new BatchDecoder(RowBatch.TARGET_ROW_COUNT, ArrayArena.createReusing());
-  private final BatchConsumer consumer = BatchConsumer.createNonRetaining(this::addBatch);
+      BatchDecoder.forConsumer(RowBatch.TARGET_ROW_COUNT, consumer);
   private final ArrayArena arena = ArrayArena.createReusing();
   private @Nullable RowScatterer scatterer;
   private int[] keptRows = {};
@@ -82,7 +82,9 @@ public final class BlockScatterer implements AutoCloseable {
               partitionCount);
     }
     scatterer.addRows(
-        keptCount == batch.getRowCount() ? batch : batch.gather(keptRows, 0, keptCount, arena),
+        keptCount == batch.getRowCount()
+            ? batch
+            : batch.selectPackedRows(keptRows, keptCount, arena),
         partitions);
     arena.releaseArrays();
   }

@@ -83,22 +83,20 @@ final class ColumnPacker {
   /** Adds {@code column} to the run. Its fields, if any, start at {@code bitOffset} of each row. */
   PackedColumn addColumn(Column column, RowWords rows, int bitOffset) {
     int count = column.getRowCount();
-    long previousValueCount = rowCount - nullCount;
-    rowCount += count;
     boolean[] nulls = column.getNulls();
     if (storage == Storage.SPARSE) {
       if (nulls != null) {
         int valueCount = FlagSearch.listRows(nulls, count, false, scratch.rowIndexes);
-        if ((previousValueCount + valueCount) * MIN_SPARSE_RATIO <= rowCount) {
-          nullCount += count - valueCount;
+        if (tryAddSparse(valueCount, count)) {
           int[] rowIndexes = Arrays.copyOf(scratch.rowIndexes, valueCount);
           return new PackedColumn.Sparse(
               detachColumn(column.gather(rowIndexes, 0, valueCount)), rowIndexes);
         }
       }
       // The statistics lack the values of sparse batches.
-      storage = previousValueCount == 0 ? Storage.INLINE : Storage.DENSE;
+      storage = rowCount == nullCount ? Storage.INLINE : Storage.DENSE;
     }
+    rowCount += count;
     if (storage == Storage.INLINE) {
       int nullRowCount = listNullRows(column);
       nullCount += nullRowCount;
@@ -116,6 +114,93 @@ final class ColumnPacker {
       storage = Storage.DENSE;
     }
     return new PackedColumn.Dense(detachColumn(column));
+  }
+
+  /**
+   * Like {@link #addColumn}, for a column as {@code view} stores it. It is not unpacked if a field
+   * for it is known without measuring its values.
+   *
+   * @param adoptsRange whether the field may be as wide as the source's, whatever the values are
+   */
+  PackedColumn addStoredColumn(
+      PackedView view, int columnIndex, boolean adoptsRange, BitCopier rows, int bitOffset) {
+    PackedBatch source = view.getRows();
+    int count = source.getRowCount();
+    PackedColumn result =
+        switch (source.getColumn(columnIndex)) {
+          case PackedColumn.Sparse sparse when tryAddSparse(sparse.rowIndexes().length, count) ->
+              new PackedColumn.Sparse(detachColumn(sparse.values()), sparse.rowIndexes());
+          case PackedColumn.Inline inline when storage == Storage.INLINE ->
+              tryRecode(inline, source.getBitOffset(columnIndex), adoptsRange, rows, bitOffset);
+          default -> null;
+        };
+    return result != null
+        ? result
+        : addColumn(view.unpackStoredColumn(columnIndex), rows.flushTarget(), bitOffset);
+  }
+
+  /** Counts {@code count} rows, if the column stays sparse with their {@code valueCount} values. */
+  private boolean tryAddSparse(int valueCount, int count) {
+    boolean isSparse =
+        storage == Storage.SPARSE
+            && (rowCount - nullCount + valueCount) * MIN_SPARSE_RATIO <= rowCount + count;
+    if (isSparse) {
+      rowCount += count;
+      nullCount += count - valueCount;
+    }
+    return isSparse;
+  }
+
+  private @Nullable PackedColumn tryRecode(
+      PackedColumn.Inline source,
+      int sourceOffset,
+      boolean adoptsRange,
+      BitCopier rows,
+      int bitOffset) {
+    int count = rows.getEnd();
+    BytesColumn sourceEntries = source.dictionary();
+    if (statistics.length > 1
+        || !ColumnRecoder.isSupported(source)
+        || (sourceEntries != null && !requireNonNull(dictionary).tryAddEntries(sourceEntries))) {
+      return null;
+    }
+    PackedField sourceField = source.fields().getFirst();
+    int nullRowCount =
+        sourceField.countNulls(rows.getSource(), sourceOffset, count, scratch.values);
+    boolean hasNulls = nullCount + nullRowCount > 0;
+    PackedField field =
+        adoptsRange ? adoptRange(sourceField, hasNulls) : statistics[0].findStableField(hasNulls);
+    if (field == null) {
+      return null;
+    }
+    rowCount += count;
+    nullCount += nullRowCount;
+    PackedColumn.Inline inline = createInline(field);
+    if (inline != null
+        && ColumnRecoder.isSupported(inline)
+        && ColumnRecoder.recodeColumn(
+            rows, source, sourceOffset, inline, bitOffset, scratch.values)) {
+      if (!adoptsRange) {
+        statistics[0].addUnmeasuredValues();
+      }
+      return inline;
+    }
+    rowCount -= count;
+    nullCount -= nullRowCount;
+    if (bitOffset % Long.SIZE != 0) {
+      rows.flushTarget().clearHighBits(bitOffset, count);
+    }
+    return null;
+  }
+
+  /** Returns a field that also covers all values that {@code source} can have, or null. */
+  private @Nullable PackedField adoptRange(PackedField source, boolean hasNulls) {
+    if (dictionary != null) {
+      statistics[0].addValues(new long[] {0, dictionary.getEntryCount() - 1}, 2);
+    } else if (!statistics[0].tryAddRange(source)) {
+      return null;
+    }
+    return statistics[0].chooseField(hasNulls);
   }
 
   /** Packs the values in the field of the previous batches, without first finding their range. */

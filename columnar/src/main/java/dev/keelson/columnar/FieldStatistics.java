@@ -65,6 +65,27 @@ final class FieldStatistics {
     return field.base() + field.getMaxCode() * field.unit().size;
   }
 
+  /** Adds every value that {@code source} has a code for, unless their range wraps around. */
+  boolean tryAddRange(PackedField source) {
+    boolean isOrdered =
+        source.width()
+                <= (source.unit() == IntegerUnit.ONE
+                    ? PackedField.MAX_NULLABLE_WIDTH
+                    : MAX_STABLE_WIDTH)
+            && source.base() <= getMaxValue(source);
+    if (isOrdered) {
+      addRange(source);
+    }
+    return isOrdered;
+  }
+
+  private void addRange(PackedField source) {
+    long maxValue = getMaxValue(source);
+    // The second value keeps the field's unit.
+    long secondValue = source.getMaxCode() == 0 ? maxValue : source.base() + source.unit().size;
+    addValues(new long[] {source.base(), secondValue, maxValue}, 3);
+  }
+
   /** Records a batch that fits the stable field. */
   void addUnmeasuredValues() {
     hasUnmeasuredValues = true;
@@ -74,14 +95,7 @@ final class FieldStatistics {
   PackedField chooseField(boolean hasNulls) {
     if (field == null || (hasNulls && !field.isNullable()) || !isCoveredBy(field)) {
       if (field != null && hasUnmeasuredValues) {
-        // The second value keeps the field's unit.
-        addValues(
-            new long[] {
-              field.base(),
-              Math.min(field.base() + field.unit().size, getMaxValue(field)),
-              getMaxValue(field)
-            },
-            3);
+        addRange(field);
         hasUnmeasuredValues = false;
       }
       field = createNarrowestField(hasNulls);
@@ -111,19 +125,7 @@ final class FieldStatistics {
             && Long.compareUnsigned(maxCode, candidate.getMaxCode()) <= 0);
   }
 
-  /** The result is not nullable if the values need all 64 bits. */
   private PackedField createNarrowestField(boolean hasNulls) {
-    IntegerUnit fieldUnit = min == max ? IntegerUnit.ONE : unit;
-    long span = fieldUnit.divideExactly(max - min);
-    long maxCode = span + (hasNulls ? 1 : 0);
-    int width = Long.SIZE - Long.numberOfLeadingZeros(span | maxCode);
-    if (width > PackedField.MAX_NULLABLE_WIDTH) {
-      return new PackedField(0, IntegerUnit.ONE, Long.SIZE, false);
-    }
-    // The spare codes are for later values on both sides. A base of zero has the shortest header.
-    long spareCodeCount = (1L << width) - 1 - maxCode;
-    boolean startsAtZero = fieldUnit == IntegerUnit.ONE && min >= 0 && min <= spareCodeCount;
-    long base = startsAtZero ? 0 : min - spareCodeCount / 2 * fieldUnit.size;
-    return new PackedField(base, fieldUnit, width, hasNulls);
+    return PackedField.createNarrowest(min, max - min, unit, hasNulls);
   }
 }

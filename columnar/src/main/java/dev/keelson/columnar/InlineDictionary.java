@@ -1,6 +1,7 @@
 package dev.keelson.columnar;
 
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +26,7 @@ final class InlineDictionary {
   /** Stores each row's number in {@code numbers}; returns false if the strings are too many. */
   boolean encodeRows(BytesColumn column, long[] numbers) {
     int[] entryIndexes = column.getEntryIndexes();
-    if (entryIndexes == null || column.getEntryCount() > MAX_ENTRY_COUNT || !mapEntries(column)) {
+    if (entryIndexes == null || !tryAddEntries(column)) {
       return false;
     }
     mapRows(entryIndexes, column.getRowCount(), entryMapping, numbers);
@@ -38,12 +39,16 @@ final class InlineDictionary {
     }
   }
 
+  /** Numbers all entries of {@code column}; returns false if the strings are too many. */
   @SuppressWarnings("ReferenceEquality") // The array's identity stands for its entries.
-  private boolean mapEntries(BytesColumn column) {
+  boolean tryAddEntries(BytesColumn column) {
     int[] offsets = column.getOffsets();
+    if (column.getEntryCount() > MAX_ENTRY_COUNT) {
+      return false;
+    }
     if (offsets != mappedOffsets) {
       mappedOffsets = null;
-      for (int entry = 0; entry < column.getEntryCount(); entry++) {
+      for (int entry : orderEntries(column)) {
         entryMapping[entry] =
             dictionary.intern(column.getData(), offsets[entry], offsets[entry + 1]);
         if (entryMapping[entry] == BytesDictionary.FULL) {
@@ -53,6 +58,25 @@ final class InlineDictionary {
       mappedOffsets = offsets;
     }
     return true;
+  }
+
+  /** Sorts the first entries, so that tasks that see the same strings number them equally. */
+  private int[] orderEntries(BytesColumn column) {
+    IntStream entryIndexes = IntStream.range(0, column.getEntryCount());
+    if (dictionary.getEntryCount() > 1) {
+      return entryIndexes.toArray();
+    }
+    Column values =
+        new BytesColumn(column.getEntryCount(), column.getData(), column.getOffsets(), null);
+    return entryIndexes
+        .boxed()
+        .sorted((left, right) -> ValueOrder.compareValues(values, left, values, right, 0))
+        .mapToInt(Integer::intValue)
+        .toArray();
+  }
+
+  int getEntryCount() {
+    return dictionary.getEntryCount();
   }
 
   /** Returns an immutable copy of the entries so far. */

@@ -13,6 +13,7 @@ public final class PackedBlockEncoder {
   private final ByteWriter output = new ByteWriter(0);
   private final BatchEncoder encoder = new BatchEncoder();
   private final RunLengthCodec runLengthCodec = new RunLengthCodec();
+
   private long[] integers = {};
 
   /**
@@ -32,10 +33,9 @@ public final class PackedBlockEncoder {
       output.setSize(0);
       int headerPosition =
           BatchEncoder.startBlock(count, columnCount + (hasPartitionColumn ? 1 : 0), output);
-      if (hasInlineColumn(rows)) {
-        output.writeVarint(run.getRowBitCount());
-        rows.getRows().writeRows(row, count, run.getRowBitCount(), output);
-      }
+      byte[] layout = run.getEncodedLayout(encoder);
+      output.writeBytes(layout, 0, layout.length);
+      rows.getRows().writeRows(row, count, run.getRowBitCount(), output);
       for (int index = 0; index < valueColumnCount; index++) {
         int header = writeColumn(rows.getColumn(index), row, count);
         output.getArray()[headerPosition++] = (byte) header;
@@ -60,19 +60,13 @@ public final class PackedBlockEncoder {
     return output.getArray().length;
   }
 
-  private static boolean hasInlineColumn(PackedBatch rows) {
-    for (int index = 0; index < rows.getColumnCount(); index++) {
-      if (rows.getColumn(index) instanceof PackedColumn.Inline) {
-        return true;
-      }
-    }
-    return false;
-  }
-
   /** Writes the body of a column and returns its header. */
   private int writeColumn(PackedColumn column, int offset, int count) {
     return switch (column) {
-      case PackedColumn.Inline inline -> BatchCodec.IS_INLINE | writeInlineColumn(inline);
+      case PackedColumn.Inline inline ->
+          BatchCodec.IS_INLINE
+              | RowLayout.getEncoding(inline.getLayout())
+              | (inline.isNullable() ? BatchCodec.HAS_NULLS : 0);
       case PackedColumn.Dense(Column values) ->
           values instanceof LongColumn longs
                   && longs.getNulls() == null
@@ -81,47 +75,26 @@ public final class PackedBlockEncoder {
               : encoder.writeColumn(values, offset, count, output);
       case PackedColumn.Sparse sparse ->
           BatchCodec.IS_SPARSE | writeSparseColumn(sparse, offset, count);
-      case PackedColumn.Outliers outliers -> {
-        outliers.prediction().writeHeader(output);
-        yield BatchCodec.IS_PREDICTION | writeColumn(outliers.remainders(), offset, count);
-      }
-    };
-  }
-
-  private int writeInlineColumn(PackedColumn.Inline column) {
-    BytesColumn dictionary = column.dictionary();
-    if (dictionary != null) {
-      encoder.writeAllEntries(dictionary, output);
-    }
-    for (PackedField field : column.fields()) {
-      field.writeHeader(output);
-    }
-    return getEncoding(column.getLayout()) | (column.isNullable() ? BatchCodec.HAS_NULLS : 0);
-  }
-
-  private static int getEncoding(ColumnLayout layout) {
-    return switch (layout) {
-      case LONG -> BatchCodec.LONG_ENCODING;
-      case INT128 -> BatchCodec.INT128_ENCODING;
-      case BYTES -> BatchCodec.DICTIONARY_ENCODING;
+      case PackedColumn.Outliers outliers ->
+          BatchCodec.IS_PREDICTION | writeColumn(outliers.remainders(), offset, count);
     };
   }
 
   private int writeSparseColumn(PackedColumn.Sparse column, int offset, int count) {
     int firstValue = column.countValuesBefore(offset);
     int[] rowIndexes = column.rowIndexes();
-    long[] blockRows = reserveIntegers(count);
+    long[] valueRows = reserveIntegers(count);
     int valueCount = 0;
     for (int index = firstValue;
         index < rowIndexes.length && rowIndexes[index] < offset + count;
         index++) {
-      blockRows[valueCount++] = (long) rowIndexes[index] - offset;
+      valueRows[valueCount++] = (long) rowIndexes[index] - offset;
     }
     output.writeVarint(valueCount);
     if (valueCount == 0) {
-      return getEncoding(column.values().getLayout());
+      return RowLayout.getEncoding(column.values().getLayout());
     }
-    IntegerCodec.writeBounded(blockRows, valueCount, 0, count - 1, output);
+    IntegerCodec.writeBounded(valueRows, valueCount, 0, count - 1, output);
     return encoder.writeColumn(column.values(), firstValue, valueCount, output);
   }
 

@@ -100,7 +100,36 @@ sealed interface PackedColumn {
 
     @Override
     public Column unpackColumn(RowWords rows, int bitOffset, int rowCount, ArrayArena arena) {
-      throw new IllegalStateException("Only BatchDecoder restores predicted columns");
+      return remainders.unpackColumn(rows, bitOffset, rowCount, arena);
+    }
+
+    @Override
+    public PackedColumn slice(int offset, int count) {
+      return new Outliers(prediction, remainders.slice(offset, count));
+    }
+
+    @Override
+    public PackedColumn selectRows(int[] selectedRows, int count) {
+      return new Outliers(prediction, remainders.selectRows(selectedRows, count));
+    }
+
+    @Override
+    public PackedColumn removeRows(int[] removedRows, int count) {
+      return new Outliers(prediction, remainders.removeRows(removedRows, count));
+    }
+
+    /** Replaces the residuals in {@code values} by the values of the predicted column. */
+    void restoreValues(long[] values, boolean @Nullable [] nulls, LongColumn reference) {
+      int rowCount = reference.getRowCount();
+      prediction.restoreValues(values, nulls, reference.getValues(), 0, rowCount);
+      boolean[] referenceNulls = reference.getNulls();
+      // A NULL reference counts as zero, whatever the producer of a dense column has left there.
+      for (int row = 0; referenceNulls != null && row < rowCount; row++) {
+        if (referenceNulls[row] && (nulls == null || !nulls[row])) {
+          values[row] -= prediction.factor() * reference.getLong(row);
+        }
+      }
+      remainders.addValuesTo(values, 0);
     }
   }
 
@@ -161,7 +190,10 @@ sealed interface PackedColumn {
     }
 
     @Override
-    public PackedColumn slice(int offset, int count) {
+    public Sparse slice(int offset, int count) {
+      if (rowIndexes.length == 0) {
+        return this;
+      }
       int start = countValuesBefore(offset);
       int[] slicedIndexes =
           Arrays.copyOfRange(rowIndexes, start, countValuesBefore(offset + count));
@@ -172,22 +204,28 @@ sealed interface PackedColumn {
     }
 
     @Override
-    public PackedColumn selectRows(int[] selectedRows, int count) {
+    public Sparse selectRows(int[] selectedRows, int count) {
       return filterRows(selectedRows, count, true);
     }
 
     @Override
-    public PackedColumn removeRows(int[] removedRows, int count) {
+    public Sparse removeRows(int[] removedRows, int count) {
       return filterRows(removedRows, count, false);
     }
 
     private Sparse filterRows(int[] listedRows, int count, boolean keepsListedRows) {
+      if (rowIndexes.length == 0) {
+        return this;
+      }
+      int unlistedCount = count == 0 ? 0 : listedRows[count - 1] + 1 - count;
       int[] valueIndexes = new int[rowIndexes.length];
       int[] newRowIndexes = new int[rowIndexes.length];
       int valueCount = 0;
       int precedingCount = 0;
       for (int index = 0; index < rowIndexes.length; index++) {
         int row = rowIndexes[index];
+        // At most unlistedCount of the rows before this one are not listed.
+        precedingCount = Math.max(precedingCount, Math.min(count, row - unlistedCount));
         while (precedingCount < count && listedRows[precedingCount] < row) {
           precedingCount++;
         }
@@ -207,6 +245,13 @@ sealed interface PackedColumn {
       builder.reserveCapacity(rowCount, arena);
       appendTo(builder, rowCount);
       return builder.build();
+    }
+
+    /** Adds each 64-bit value to its row of {@code target}, where row 0 is at {@code offset}. */
+    void addValuesTo(long[] target, int offset) {
+      for (int index = 0; index < rowIndexes.length; index++) {
+        target[offset + rowIndexes[index]] += ((LongColumn) values).getLong(index);
+      }
     }
 
     /** Appends all {@code rowCount} rows to {@code builder}. */

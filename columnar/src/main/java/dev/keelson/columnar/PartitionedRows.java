@@ -3,6 +3,7 @@ package dev.keelson.columnar;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Packed rows of one layout, ordered by partition. A range of them is unpacked, or encoded by
@@ -17,6 +18,8 @@ public final class PartitionedRows implements AutoCloseable {
   private final RowBatch strings;
 
   private final List<PackedColumn.Sparse> sparseStrings = new ArrayList<>();
+
+  private byte @Nullable [] encodedLayout;
 
   PartitionedRows(int[] startRows, PackedBatch rows) {
     this.startRows = startRows;
@@ -92,10 +95,23 @@ public final class PartitionedRows implements AutoCloseable {
 
   /** Returns the rows {@code [offset, offset + count)}. */
   public RowBatch unpackRows(int offset, int count, ArrayArena arena) {
-    PackedBatch slice = rows.slice(offset, count);
+    PackedBatch slice = rows.slice(offset, count, new RowWords(count));
     RowBatch batch = slice.unpackRows(arena);
     slice.releaseArrays();
     return batch;
+  }
+
+  /** Like {@link #unpackRows}, but the rows stay packed; see {@link PackedBatch#createView}. */
+  public RowBatch copyPackedRows(int offset, int count, ArrayArena arena) {
+    return rows.slice(offset, count, new RowWords(count, arena)).createView(arena);
+  }
+
+  /** Returns the {@link RowLayout} as all blocks of these rows store it. */
+  byte[] getEncodedLayout(BatchEncoder encoder) {
+    if (encodedLayout == null) {
+      encodedLayout = RowLayout.encodeLayout(rows, encoder);
+    }
+    return encodedLayout;
   }
 
   PackedBatch getRows() {

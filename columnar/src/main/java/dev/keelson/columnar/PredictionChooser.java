@@ -14,6 +14,9 @@ final class PredictionChooser {
   /** One bit of a {@code long} stands for each row of a sample. */
   private static final int SAMPLE_ROW_COUNT = Long.SIZE;
 
+  /** Two outliers hide a prediction from one sample, and its tasks would then differ in layout. */
+  private static final int SAMPLE_COUNT = 2;
+
   private static final int MAX_NULL_COUNT = SAMPLE_ROW_COUNT / 4;
 
   /** The search compares all pairs of this many columns. */
@@ -28,13 +31,15 @@ final class PredictionChooser {
 
   /** Returns encoders in the order of their columns. No predicted column is also a reference. */
   static List<ResidualEncoder> chooseEncoders(RowBatch batch, int columnCount) {
-    List<Sample> samples = sampleColumns(batch, columnCount);
     List<Candidate> candidates = new ArrayList<>();
-    for (Sample sample : samples) {
-      for (Sample reference : samples) {
-        Candidate candidate = sample.equals(reference) ? null : fitColumn(sample, reference);
-        if (candidate != null) {
-          candidates.add(candidate);
+    for (int sampleIndex = 0; sampleIndex < SAMPLE_COUNT; sampleIndex++) {
+      List<Sample> samples = sampleColumns(batch, columnCount, sampleIndex);
+      for (Sample sample : samples) {
+        for (Sample reference : samples) {
+          Candidate candidate = sample.equals(reference) ? null : fitColumn(sample, reference);
+          if (candidate != null) {
+            candidates.add(candidate);
+          }
         }
       }
     }
@@ -56,7 +61,7 @@ final class PredictionChooser {
     return encoders;
   }
 
-  private static List<Sample> sampleColumns(RowBatch batch, int columnCount) {
+  private static List<Sample> sampleColumns(RowBatch batch, int columnCount, int sampleIndex) {
     List<Sample> samples = new ArrayList<>();
     int stride = batch.getRowCount() / SAMPLE_ROW_COUNT;
     for (int index = 0; index < columnCount && samples.size() < MAX_COLUMN_COUNT; index++) {
@@ -65,7 +70,9 @@ final class PredictionChooser {
         long nullBits = 0;
         for (int position = 0; position < SAMPLE_ROW_COUNT; position++) {
           // With a constant stride, periodic values would look constant.
-          int row = position * stride + position * position / 3 % stride;
+          int row =
+              position * stride
+                  + (position * position / 3 + sampleIndex * stride / SAMPLE_COUNT) % stride;
           values[position] = column.getLong(row);
           nullBits |= (column.isNull(row) ? 1L : 0) << position;
         }

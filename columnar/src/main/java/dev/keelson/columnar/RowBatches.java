@@ -48,6 +48,10 @@ public final class RowBatches {
 
   /** Returns an upper bound on the total length of the byte strings in one row. */
   public static long computeMaxRowBytes(RowBatch batch) {
+    PackedView view = batch.findPackedView();
+    if (view != null) {
+      return view.getRows().computeMaxRowBytes();
+    }
     long byteCount = 0;
     for (int index = 0; index < batch.getColumnCount(); index++) {
       byteCount += batch.getColumn(index) instanceof BytesColumn column ? column.getMaxLength() : 0;

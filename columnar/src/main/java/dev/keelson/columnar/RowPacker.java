@@ -1,8 +1,12 @@
 package dev.keelson.columnar;
 
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Packs the rows of batches into a few words each, so that buffering or moving a row costs the same
@@ -19,7 +23,7 @@ public final class RowPacker {
   private final ColumnPacker.Scratch scratch = new ColumnPacker.Scratch();
   private final ColumnPacker[] packers;
   private final int unpackedRowBytes;
-  private final boolean predictsColumns;
+  private final boolean isForBlocks;
   private final boolean keepsRowOrder;
   private final BitSet runLengthColumns = new BitSet();
   private List<ResidualEncoder> residualEncoders = List.of();
@@ -29,10 +33,10 @@ public final class RowPacker {
   private RowPacker(
       List<ColumnLayout> layouts,
       int maxWastedBitsPerRow,
-      boolean predictsColumns,
+      boolean isForBlocks,
       boolean keepsRowOrder) {
     this.keepsRowOrder = keepsRowOrder;
-    this.predictsColumns = predictsColumns;
+    this.isForBlocks = isForBlocks;
     unpackedRowBytes =
         Long.BYTES * (layouts.size() + Collections.frequency(layouts, ColumnLayout.INT128));
     packers = new ColumnPacker[layouts.size()];
@@ -72,35 +76,76 @@ public final class RowPacker {
   public PackedBatch packBatch(RowBatch batch) {
     scratch.reserveRows(batch.getRowCount());
     RowWords rows = new RowWords(batch.getRowCount());
+    PackedView view = batch.findPackedView();
+    if (isRunEmpty && !isForBlocks) {
+      residualEncoders = view == null ? List.of() : adoptPredictions(view.getRows());
+    }
     reviewEncodings(batch);
     PackedColumn[] columns = new PackedColumn[packers.length + residualEncoders.size()];
     int bitOffset = 0;
     int encoderIndex = 0;
+    BitCopier copier =
+        new BitCopier(view == null ? rows : view.getRows().getRows(), rows, 0, batch.getRowCount());
     for (int index = 0; index < packers.length; index++) {
-      if (encoderIndex < residualEncoders.size()
-          && residualEncoders.get(encoderIndex).getPrediction().columnIndex() == index) {
-        long[] residuals = ArrayPool.LONGS.acquireArray(batch.getRowCount());
-        ResidualEncoder.Result result =
-            residualEncoders
-                .get(encoderIndex)
-                .encodeColumn(batch, residuals, scratch.getRowIndexes());
-        columns[index] = packers[index].addColumn(result.residuals(), rows, bitOffset);
-        columns[packers.length + encoderIndex++] = result.outliers();
-        ArrayPool.LONGS.releaseArray(residuals);
-      } else if (runLengthColumns.get(index)) {
+      ResidualEncoder encoder =
+          encoderIndex < residualEncoders.size()
+                  && residualEncoders.get(encoderIndex).getPrediction().columnIndex() == index
+              ? residualEncoders.get(encoderIndex++)
+              : null;
+      PackedColumn.Outliers outliers = view == null ? null : view.getRows().findOutliers(index);
+      if (encoder == null && runLengthColumns.get(index)) {
         columns[index] =
             new PackedColumn.Dense(batch.getColumn(index).slice(0, batch.getRowCount()));
+      } else if (view != null && haveEqualPredictions(encoder, outliers)) {
+        columns[index] =
+            packers[index].addStoredColumn(view, index, !isForBlocks, copier, bitOffset);
+      } else if (encoder == null) {
+        columns[index] =
+            packers[index].addColumn(batch.getColumn(index), copier.flushTarget(), bitOffset);
       } else {
-        columns[index] = packers[index].addColumn(batch.getColumn(index), rows, bitOffset);
+        long[] residuals = ArrayPool.LONGS.acquireArray(batch.getRowCount());
+        ResidualEncoder.Result result =
+            encoder.encodeColumn(batch, residuals, scratch.getRowIndexes());
+        columns[index] =
+            packers[index].addColumn(result.residuals(), copier.flushTarget(), bitOffset);
+        outliers = result.outliers();
+        ArrayPool.LONGS.releaseArray(residuals);
+      }
+      if (encoder != null) {
+        columns[packers.length + encoderIndex - 1] = requireNonNull(outliers);
       }
       bitOffset += columns[index].getBitCount();
     }
-    return new PackedBatch(batch.getRowCount(), rows, columns);
+    return new PackedBatch(batch.getRowCount(), copier.flushTarget(), columns);
+  }
+
+  private static boolean haveEqualPredictions(
+      @Nullable ResidualEncoder encoder, PackedColumn.@Nullable Outliers outliers) {
+    return encoder == null
+        ? outliers == null
+        : outliers != null && outliers.prediction().equals(encoder.getPrediction());
+  }
+
+  /** Returns encoders for the predictions of {@code source}, whose residuals are then copied. */
+  private List<ResidualEncoder> adoptPredictions(PackedBatch source) {
+    List<ResidualEncoder> encoders = new ArrayList<>();
+    for (int index = 0; index < packers.length; index++) {
+      PackedColumn.Outliers outliers = source.findOutliers(index);
+      if (outliers != null
+          && outliers.prediction().referenceIndex() < packers.length
+          && source.getColumn(index) instanceof PackedColumn.Inline column) {
+        PackedField field = column.fields().getFirst();
+        encoders.add(
+            new ResidualEncoder(
+                outliers.prediction(), field.base(), field.getMaxCode() * field.unit().size));
+      }
+    }
+    return encoders;
   }
 
   /** Invariant: all batches of a run have the same predictions and run-length columns. */
   private void reviewEncodings(RowBatch batch) {
-    if (predictsColumns
+    if (isForBlocks
         && isRunEmpty
         && rowCountSinceReview >= PREDICTION_REVIEW_ROW_COUNT
         && batch.getRowCount() >= PredictionChooser.MIN_BATCH_ROW_COUNT) {

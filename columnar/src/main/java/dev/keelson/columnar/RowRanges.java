@@ -58,7 +58,7 @@ public final class RowRanges {
     return column.gather(rowIndexes, 0, rowCount, arena);
   }
 
-  private void copyValues(long[] source, long[] target) {
+  void copyValues(long[] source, long[] target) {
     for (int range = 0; range < rangeCount; range++) {
       int start = starts[range];
       System.arraycopy(source, rowIndexes[start], target, start, starts[range + 1] - start);

@@ -1,6 +1,7 @@
 package dev.keelson.columnar;
 
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The bits of packed rows, with one array per 64-bit word of a row. In this form a field of all
@@ -11,10 +12,18 @@ final class RowWords {
   private static final long[][] NO_WORDS = {};
 
   private final int rowCapacity;
+  private final @Nullable ArrayArena arena;
   private long[][] words = NO_WORDS;
 
+  /** Creates rows whose arrays come from {@link ArrayPool} until {@link #releaseArrays}. */
   RowWords(int rowCapacity) {
+    this(rowCapacity, null);
+  }
+
+  /** Creates rows whose arrays belong to {@code arena}, unless that is null. */
+  RowWords(int rowCapacity, @Nullable ArrayArena arena) {
     this.rowCapacity = rowCapacity;
+    this.arena = arena;
   }
 
   int getRowCapacity() {
@@ -25,7 +34,10 @@ final class RowWords {
   long[] getWords(int wordIndex) {
     while (wordIndex >= words.length) {
       words = Arrays.copyOf(words, words.length + 1);
-      words[words.length - 1] = ArrayPool.LONGS.acquireArray(rowCapacity);
+      words[words.length - 1] =
+          arena == null
+              ? ArrayPool.LONGS.acquireArray(rowCapacity)
+              : arena.allocateLongs(rowCapacity);
     }
     return words[wordIndex];
   }
@@ -48,14 +60,6 @@ final class RowWords {
     return byteCount;
   }
 
-  RowWords gatherRows(int[] rowIndexes, int count) {
-    RowWords result = new RowWords(count);
-    for (int index = 0; index < words.length; index++) {
-      Column.gatherLongs(words[index], rowIndexes, 0, count, result.getWords(index));
-    }
-    return result;
-  }
-
   /** Removes the ascending {@code removedRows[0..removedCount)} of {@code rowCount} rows. */
   void removeRows(int[] removedRows, int removedCount, int rowCount) {
     for (long[] array : words) {
@@ -68,18 +72,10 @@ final class RowWords {
   }
 
   void releaseArrays() {
-    for (long[] array : words) {
-      ArrayPool.LONGS.releaseArray(array);
+    for (int index = 0; arena == null && index < words.length; index++) {
+      ArrayPool.LONGS.releaseArray(words[index]);
     }
     words = NO_WORDS;
-  }
-
-  RowWords slice(int offset, int count) {
-    RowWords result = new RowWords(count);
-    for (int index = 0; index < words.length; index++) {
-      System.arraycopy(words[index], offset, result.getWords(index), 0, count);
-    }
-    return result;
   }
 
   /** Writes the rows {@code [offset, offset + count)}, which have {@code bitCount} bits each. */

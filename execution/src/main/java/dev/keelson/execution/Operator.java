@@ -25,6 +25,11 @@ public interface Operator extends AutoCloseable {
     return true;
   }
 
+  /** Returns {@code BatchConsumer.prefersPackedRows} for the batches of input 0. */
+  default boolean prefersPackedRows() {
+    return false;
+  }
+
   /**
    * Tells the operator, before the first batch of an input, that it can read all of that input
    * again from {@code source}. It then need not buffer the batches.

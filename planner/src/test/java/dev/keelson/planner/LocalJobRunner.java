@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import dev.keelson.columnar.BatchConsumer;
+import dev.keelson.columnar.BatchDecoder;
 import dev.keelson.columnar.ColumnValues;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.Field;
@@ -64,7 +65,8 @@ import java.util.stream.IntStream;
 
 /**
  * Runs a batch script on one thread, with the real planner and operators and in-memory exchanges. A
- * seed chooses the order in which stages finish and in which a task receives its blocks.
+ * seed chooses the order in which stages finish and in which a task receives its blocks. With an
+ * odd seed, the exchanges also encode and decode their rows, so that operators get packed rows.
  */
 public final class LocalJobRunner {
   private static final int BATCHES_PER_REVOCATION = 23;
@@ -116,6 +118,7 @@ public final class LocalJobRunner {
   private final Path directory;
   private final ClusterShape cluster;
   private final Random random;
+  private final boolean encodesBlocks;
   private int batchCount;
   private final ConnectorContext context;
   private final Map<ExchangeId, List<Block>> exchanges = new HashMap<>();
@@ -130,6 +133,7 @@ public final class LocalJobRunner {
     this.directory = directory;
     this.cluster = cluster;
     this.random = new Random(seed);
+    this.encodesBlocks = seed % 2 != 0;
     this.context = createContext(directory);
   }
 
@@ -363,10 +367,15 @@ public final class LocalJobRunner {
         specification -> {
           List<Output> batches = new ArrayList<>();
           outputs.put(specification.nodeIndex(), batches);
-          return (_, batch) -> {
-            onBatch.run();
-            batches.add(new Output(subPartition[0], batch));
-          };
+          BatchConsumer output =
+              batch -> {
+                onBatch.run();
+                batches.add(new Output(subPartition[0], batch));
+              };
+          return encodesBlocks
+                  && stage.getFragment().getNodes(specification.nodeIndex()).hasExchangeWrite()
+              ? BlockRoundTrip.createWriter(specification.inputTypes().getFirst(), output)
+              : (_, batch) -> output.addBatch(batch);
         };
     try (TaskContext taskContext =
             new TaskContext(
@@ -384,7 +393,8 @@ public final class LocalJobRunner {
                   nodeIndex,
                   subPartition[0],
                   orderSeed,
-                  addListener(output, onBatch));
+                  output,
+                  onBatch);
       runner.runPasses(
           Math.max(1, range.getPartitionEnd() - range.getPartitionStart()),
           passIndex -> {
@@ -464,7 +474,9 @@ public final class LocalJobRunner {
       int nodeIndex,
       int subPartition,
       long orderSeed,
-      BatchConsumer output) {
+      BatchConsumer leaf,
+      Runnable listener) {
+    BatchConsumer output = addListener(leaf, listener);
     PlanNode node = stage.getFragment().getNodes(nodeIndex);
     if (node.hasScan()) {
       TableSource.Bounded source =
@@ -499,7 +511,18 @@ public final class LocalJobRunner {
       }
     }
     Collections.shuffle(blocks, new Random(orderSeed + nodeIndex));
-    blocks.forEach(block -> output.addBatch(block.batch()));
+    if (!encodesBlocks) {
+      blocks.forEach(block -> output.addBatch(block.batch()));
+      return;
+    }
+    List<DataType> types = TypeCodec.decodeTypes(node.getOutputTypesList());
+    Map<Integer, BlockRoundTrip> maps = new HashMap<>();
+    BatchDecoder decoder = BatchDecoder.forConsumer(RowBatch.TARGET_ROW_COUNT, leaf);
+    for (Block block : blocks) {
+      maps.computeIfAbsent(block.mapIndex(), _ -> new BlockRoundTrip(types))
+          .passBatch(block.batch(), decoder, output);
+    }
+    decoder.flush(output);
   }
 
   private static List<Block> selectSubPartition(

@@ -2,6 +2,7 @@ package dev.keelson.execution.expression;
 
 import dev.keelson.columnar.ArrayArena;
 import dev.keelson.columnar.BatchConsumer;
+import dev.keelson.columnar.Column;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.execution.CopiedColumns;
 import dev.keelson.execution.Operator;
@@ -11,6 +12,7 @@ import dev.keelson.execution.memory.PieceSizer;
 import dev.keelson.protocol.plan.ProjectNode;
 import dev.keelson.spi.read.RowFilter;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Filters and projects rows. Projections are evaluated only for rows that pass the filter. */
@@ -30,6 +32,12 @@ public final class ProjectOperator implements Operator {
   private final boolean copiesInput;
 
   private final boolean hasBytesCall;
+  // For packed rows: the input columns that are copied, the outputs that are computed, and the
+  // position of each output among both.
+  private final int[] copiedSources;
+  private final int[] computedOutputs;
+  private final int[] outputOrder;
+
   private int[] selectedRowIndexes = {};
 
   /** Calls can multiply the size of strings. */
@@ -48,20 +56,31 @@ public final class ProjectOperator implements Operator {
     this.arena = copiesInput ? ArrayArena.createReusing() : outputArena;
     this.memory = compiler.getMemory();
     this.hasBytesCall = compiler.hasBytesCall();
+    List<Integer> sources = copiedColumns.sources();
+    this.copiedSources =
+        sources.stream().mapToInt(Integer::intValue).filter(source -> source >= 0).toArray();
+    this.computedOutputs =
+        IntStream.range(0, sources.size()).filter(index -> sources.get(index) < 0).toArray();
+    this.outputOrder = new int[sources.size()];
+    for (int index = 0, copiedCount = 0; index < outputOrder.length; index++) {
+      outputOrder[index] =
+          sources.get(index) >= 0 ? copiedCount++ : copiedSources.length + index - copiedCount;
+    }
   }
 
   @Override
   public void addBatch(int inputIndex, RowBatch batch) {
     if (!hasBytesCall) {
-      projectScope(new Scope(batch, arena), batch.getRowCount());
+      projectScope(new Scope(batch, arena), batch);
       arena.releaseArrays();
       memory.releaseResults();
       return;
     }
     for (int offset = 0; offset < batch.getRowCount(); ) {
       int count = Math.min(pieceSizer.getRowCount(), batch.getRowCount() - offset);
-      Scope scope = new Scope(batch.slice(offset, count), arena);
-      projectScope(scope, count);
+      RowBatch piece = batch.slice(offset, count);
+      Scope scope = new Scope(piece, arena);
+      projectScope(scope, piece);
       arena.releaseArrays();
       memory.releaseResults();
       offset += count;
@@ -72,6 +91,11 @@ public final class ProjectOperator implements Operator {
   @Override
   public boolean retainsInput(int inputIndex) {
     return output.retainsBatches() && !copiesInput;
+  }
+
+  @Override
+  public boolean prefersPackedRows() {
+    return copiedSources.length > 0 && output.prefersPackedRows();
   }
 
   @Override
@@ -89,7 +113,8 @@ public final class ProjectOperator implements Operator {
     copiedColumns.finishGroups(columns, output);
   }
 
-  private void projectScope(Scope batchScope, int rowCount) {
+  private void projectScope(Scope batchScope, RowBatch batch) {
+    int rowCount = batch.getRowCount();
     Scope scope = batchScope;
     if (filter != null) {
       if (selectedRowIndexes.length < rowCount) {
@@ -101,8 +126,21 @@ public final class ProjectOperator implements Operator {
       }
       scope = scope.selectRows(selectedRowIndexes, selectedCount, outputArena);
     }
-    RowBatch result = projection.projectRows(scope);
+    RowBatch result =
+        batch.isPacked() ? projectPackedRows(batch, scope) : projection.projectRows(scope);
+    arena.releaseOtherArrays(result);
     output.addBatch(
         copiesInput && scope.getRowCount() == rowCount ? result.copyReusableArrays() : result);
+  }
+
+  /** Returns the selected rows of {@code scope} without unpacking the columns that are copied. */
+  private RowBatch projectPackedRows(RowBatch batch, Scope scope) {
+    Column[] computedColumns = projection.computeColumns(scope, computedOutputs);
+    RowBatch rows = batch.selectPackedColumns(copiedSources);
+    if (scope.getRowCount() < batch.getRowCount()) {
+      rows = rows.selectPackedRows(selectedRowIndexes, scope.getRowCount(), outputArena);
+    }
+    rows = rows.appendPackedColumns(computedColumns);
+    return copiesInput ? rows.selectColumns(outputOrder) : rows.selectPackedColumns(outputOrder);
   }
 }

@@ -22,6 +22,15 @@ public final class Projection {
     return result;
   }
 
+  /** Returns the columns of the expressions {@code expressionIndexes}. */
+  Column[] computeColumns(Scope scope, int[] expressionIndexes) {
+    Column[] columns = new Column[expressionIndexes.length];
+    for (int index = 0; index < columns.length; index++) {
+      columns[index] = scope.evaluate(evaluators.get(expressionIndexes[index]));
+    }
+    return columns;
+  }
+
   RowBatch projectRows(Scope scope) {
     Column[] columns = new Column[evaluators.size()];
     for (int index = 0; index < columns.length; index++) {

@@ -80,6 +80,12 @@ final class RunningNode implements BatchConsumer {
     return false;
   }
 
+  @Override
+  public boolean prefersPackedRows() {
+    return consumers.stream()
+        .anyMatch(edge -> edge.inputIndex() == 0 && edge.operator().prefersPackedRows());
+  }
+
   private void passToConsumers(RowBatch batch) {
     for (Edge edge : consumers) {
       int caller = timer.switchTo(edge.consumer().index);

@@ -5,7 +5,6 @@ import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.LongRanges;
 import dev.keelson.columnar.RowBatch;
-import dev.keelson.columnar.RowBatches;
 import dev.keelson.execution.ColumnIndexes;
 import dev.keelson.execution.hash.ArrayGrowth;
 import dev.keelson.execution.hash.GroupTable;
@@ -58,7 +57,7 @@ final class BucketSorter {
     }
     PermutedRows rows =
         indexSorter.sortRows(
-            RowBatches.appendColumns(batch, new LongColumn(rowCount, partitionIndexes, null)));
+            batch.appendPackedColumns(new LongColumn(rowCount, partitionIndexes, null)));
     rows.setPartitionIndexColumn(batch.getColumnCount());
     return rows;
   }

@@ -100,7 +100,7 @@ final class BucketedRows {
   RowBatch unpackBuckets(int startBucket, int endBucket) {
     PartitionedRows run = runs.getFirst();
     arena.releaseArrays();
-    return run.unpackRows(
+    return run.copyPackedRows(
         run.getStartRow(startBucket), (int) countRows(startBucket, endBucket), arena);
   }
 

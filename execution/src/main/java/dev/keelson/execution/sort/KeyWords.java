@@ -72,7 +72,11 @@ final class KeyWords {
       }
       hasMoreWords = true;
     } else if (column instanceof LongColumn longs) {
-      loadLongs(longs.getValues(), key.flipMask(), inversion, rows, from, to, words);
+      if (to - from == rowCount) {
+        copyLongs(longs.getValues(), key.flipMask(), inversion, to, words);
+      } else {
+        loadLongs(longs.getValues(), key.flipMask(), inversion, rows, from, to, words);
+      }
     } else if (column instanceof Int128Column wide) {
       hasMoreWords = wordIndex == 1;
       long[] values = hasMoreWords ? wide.getHighWords() : wide.getLowWords();
@@ -93,6 +97,14 @@ final class KeyWords {
     return hasMoreWords
         ? new Position(position.keyIndex(), wordIndex + 1)
         : new Position(position.keyIndex() + 1, 0);
+  }
+
+  /** Sorting is stable, so a range of all rows lists them in their order, and needs no gather. */
+  private static void copyLongs(
+      long[] values, long flipMask, long inversion, int count, long[] words) {
+    for (int row = 0; row < count; row++) {
+      words[row] = ValueOrder.toOrderedLong(values[row], flipMask) ^ inversion;
+    }
   }
 
   private static void loadLongs(

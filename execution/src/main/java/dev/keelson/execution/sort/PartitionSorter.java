@@ -78,10 +78,12 @@ public final class PartitionSorter implements BatchConsumer, AutoCloseable {
       }
       return;
     }
-    if (!usesBuckets) {
-      moveRowsToBuckets();
-    }
+    // The buckets take their layout from their first batch, and this one may still be packed.
+    ReusedRowBuffer earlierRows = usesBuckets ? null : takeUnpackedRows();
     addToBuckets(batch);
+    if (earlierRows != null) {
+      earlierRows.drainRows(this::addToBuckets);
+    }
   }
 
   /** Returns whether the rows so far are enough to repay the fixed cost of a bucket. */
@@ -90,11 +92,15 @@ public final class PartitionSorter implements BatchConsumer, AutoCloseable {
   }
 
   private void moveRowsToBuckets() {
+    takeUnpackedRows().drainRows(this::addToBuckets);
+  }
+
+  private ReusedRowBuffer takeUnpackedRows() {
     ReusedRowBuffer rows = unpackedRows;
     usesBuckets = true;
     unpackedRows = new ReusedRowBuffer(types);
     unpackedReservation.resize(0);
-    rows.drainRows(this::addToBuckets);
+    return rows;
   }
 
   private void addToBuckets(RowBatch batch) {

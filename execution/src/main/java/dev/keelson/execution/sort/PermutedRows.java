@@ -52,7 +52,7 @@ final class PermutedRows implements SortedRows {
 
   @Override
   public RowBatch readRange(int[] columnIndexes, int offset, int count, ArrayArena arena) {
-    return batch.selectColumns(columnIndexes).gather(permutation, offset, count, arena);
+    return batch.gatherColumns(columnIndexes, permutation, offset, count, arena);
   }
 
   @Override
@@ -61,7 +61,7 @@ final class PermutedRows implements SortedRows {
     for (int index = 0; index < count; index++) {
       batchRows[index] = permutation[rowIndexes[index]];
     }
-    return batch.selectColumns(columnIndexes).gather(batchRows, 0, count);
+    return batch.gatherColumns(columnIndexes, batchRows, 0, count, ArrayArena.NO_REUSE);
   }
 
   /** Returns all columns of the rows {@code [offset, offset + count)}. */

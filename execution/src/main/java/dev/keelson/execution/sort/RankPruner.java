@@ -90,7 +90,7 @@ final class RankPruner implements AutoCloseable {
       count += prefixes[row] <= bound ? 1 : 0;
     }
     reviewEffect(rowCount, count);
-    return count == rowCount ? batch : batch.gather(rowIndexes, 0, count, arena);
+    return count == rowCount ? batch : batch.selectPackedRows(rowIndexes, count, arena);
   }
 
   /** Returns longs that never decrease in the order of the first key. */

@@ -7,7 +7,6 @@ import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.MemoryReservation;
 import dev.keelson.columnar.PackedBatch;
 import dev.keelson.columnar.RowBatch;
-import dev.keelson.columnar.RowBatches;
 import dev.keelson.columnar.RowPacker;
 import dev.keelson.execution.ColumnIndexes;
 import dev.keelson.execution.Operator;
@@ -56,6 +55,7 @@ public final class TopRankOperator implements Operator {
   private final RankFilter rankFilter;
   private final SortOrder order;
   private final RowPacker packer;
+  private final DuplicateFilter duplicateFilter;
   private final @Nullable RankPruner pruner;
   private Deque<PackedBatch> batches = new ArrayDeque<>();
   private long rowCount;
@@ -92,6 +92,7 @@ public final class TopRankOperator implements Operator {
     this.reservation = context.createReservation("Top rank");
     this.rankFilter = new RankFilter(node, types.size(), context);
     this.packer = RowPacker.forMemory(types);
+    this.duplicateFilter = new DuplicateFilter(partitionColumns);
     this.pruner = RankPruner.isSupported(node) ? new RankPruner(node, types, context) : null;
     this.order =
         SortOrder.forPartitions(
@@ -120,6 +121,11 @@ public final class TopRankOperator implements Operator {
     return false;
   }
 
+  @Override
+  public boolean prefersPackedRows() {
+    return true;
+  }
+
   private void bufferBatch(RowBatch batch) {
     BatchConsumer overflow = spill != null ? spill : overflowSorter;
     if (overflow != null) {
@@ -128,6 +134,7 @@ public final class TopRankOperator implements Operator {
     }
     PackedBatch packedBatch = packer.packBatch(batch);
     batches.add(packedBatch);
+    duplicateFilter.addBatch(batch);
     rowCount += batch.getRowCount();
     retainedBytes +=
         packedBatch.getRetainedBytes() + (long) OVERHEAD_BYTES_PER_ROW * batch.getRowCount();
@@ -150,12 +157,13 @@ public final class TopRankOperator implements Operator {
     rowCount = 0;
     retainedBytes = 0;
     packer.startRun();
+    duplicateFilter.clear();
     return result;
   }
 
   /** Drops the buffered rows that exceed the limit, and backs off if those are few. */
   private void reduceBuffer() {
-    Deque<long[]> candidates = findCandidates();
+    Deque<long[]> candidates = duplicateFilter.findCandidates();
     if (candidates.stream().flatMapToLong(Arrays::stream).map(Long::bitCount).sum()
         < rowCount / 2) {
       // Most rows are alone in their partition, so packing them again would free little.
@@ -195,7 +203,7 @@ public final class TopRankOperator implements Operator {
     } else if (overflowSorter != null) {
       overflowSorter.drainBuckets(rows -> rankFilter.emitTopRows(rows, output));
     } else {
-      emitBufferedRows(findCandidates(), output);
+      emitBufferedRows(duplicateFilter.findCandidates(), output);
     }
     close();
   }
@@ -207,10 +215,6 @@ public final class TopRankOperator implements Operator {
           .forEachRemaining(batch -> child.addBatch(0, batch));
       child.finishInput(0);
     }
-  }
-
-  private Deque<long[]> findCandidates() {
-    return DuplicateFilter.findCandidates(batches, (int) rowCount, partitionColumns);
   }
 
   private void emitBufferedRows(Deque<long[]> candidates, BatchConsumer consumer) {
@@ -251,13 +255,15 @@ public final class TopRankOperator implements Operator {
       return;
     }
     if (candidateCount > 0) {
-      sorter.addBatch(unpackAndRelease(batch.selectRows(candidateRows, candidateCount), arena));
+      sorter.addBatch(batch.selectRows(candidateRows, candidateCount, arena).unpackRows(arena));
       arena.releaseArrays();
     }
     PackedBatch uniqueBatch = batch.removeRows(candidateRows, candidateCount);
+    RowBatch uniqueRows =
+        consumer.retainsBatches() ? uniqueBatch.unpackRows(arena) : uniqueBatch.createView(arena);
     consumer.addBatch(
-        RowBatches.appendColumns(
-            unpackAndRelease(uniqueBatch, arena), new LongColumn(uniqueCount, firstRanks, null)));
+        uniqueRows.appendPackedColumns(new LongColumn(uniqueCount, firstRanks, null)));
+    uniqueBatch.releaseArrays();
   }
 
   private static RowBatch unpackAndRelease(PackedBatch batch, ArrayArena arena) {
@@ -291,6 +297,7 @@ public final class TopRankOperator implements Operator {
   public void close() {
     closePruner();
     batches.clear();
+    duplicateFilter.clear();
     reservation.close();
     if (spill != null) {
       spill.close();

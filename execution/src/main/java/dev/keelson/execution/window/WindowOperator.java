@@ -86,6 +86,11 @@ public final class WindowOperator implements Operator {
   }
 
   @Override
+  public boolean prefersPackedRows() {
+    return partitionColumns.length > 0;
+  }
+
+  @Override
   public void finishInput(int inputIndex) {
     sorter.drainBuckets(this::computeBucket);
     close();

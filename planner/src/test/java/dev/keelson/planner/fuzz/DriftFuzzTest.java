@@ -28,6 +28,12 @@ final class DriftFuzzTest {
   private static final List<String> ROW_QUERIES =
       List.of(
           "SELECT id, k, LAG(status) OVER w AS status, LEAD(label) OVER w AS label, cents, amount FROM t WINDOW w AS (PARTITION BY k ORDER BY id)",
+          // The rows stay packed from one exchange through a deduplication to the next and a
+          // window.
+          "SELECT id, k, LAG(status) OVER w AS status, label, MIN(cents) OVER w + twice AS cents, amount FROM ("
+              + "SELECT * FROM (SELECT *, 2 * id + k % 7 AS twice FROM t) QUALIFY"
+              + " ROW_NUMBER() OVER (PARTITION BY id - (id % 50) / 49 ORDER BY twice DESC, id) = 1)"
+              + " WHERE k % 200 <> 3 WINDOW w AS (PARTITION BY k ORDER BY id)",
           "SELECT DISTINCT id, k, status, label, cents, amount FROM t",
           "SELECT * FROM t QUALIFY ROW_NUMBER() OVER (PARTITION BY id - (id % 50) / 49 ORDER BY id DESC) = 1",
           "SELECT a.id, b.k, a.status, b.label, a.cents, b.amount FROM t a JOIN t b ON a.id = b.id + 7",
@@ -54,9 +60,10 @@ final class DriftFuzzTest {
               String query = SUMMARY.replace("{rows}", rowQuery);
               String options =
                   random.nextBoolean() ? "SET 'batch.join.broadcast.max-rows' = '0';" : "";
-              // With few slots, a task sees several phases.
+              // With few slots, a task sees several phases. With little memory, it spills.
               int slotCount = 1 << random.nextInt(3);
-              ClusterShape cluster = new ClusterShape(1, slotCount, 256 << 20);
+              ClusterShape cluster =
+                  new ClusterShape(1, slotCount, random.nextInt(4) == 0 ? 8 << 20 : 256 << 20);
               description.append(cluster).append(options).append(query).append('\n');
               FuzzRuns.assertSameRows(
                   rowQuery,

@@ -1,6 +1,5 @@
 package dev.keelson.worker.shuffle;
 
-import dev.keelson.columnar.ArrayArena;
 import dev.keelson.columnar.ArrayPool;
 import dev.keelson.columnar.BatchCodec;
 import dev.keelson.columnar.BatchConsumer;
@@ -15,7 +14,7 @@ import java.io.IOException;
 
 /** Finds the blocks in a sequence of chunks. It copies only a block that spans two pieces. */
 public final class BlockReader implements Chunk.PieceConsumer {
-  private static final int FILE_BUFFER_BYTES = 256 << 10;
+  private static final int FILE_BUFFER_BYTES = 64 << 10;
 
   /** Consumes one block and returns its row count. */
   @FunctionalInterface
@@ -40,9 +39,8 @@ public final class BlockReader implements Chunk.PieceConsumer {
   static void decodeRows(SliceData data, BatchConsumer consumer) {
     BatchConsumer output = data.filterDuplicates(consumer);
     BatchDecoder decoder =
-        new BatchDecoder(
-            (int) Math.min(data.getRowCount(), RowBatch.TARGET_ROW_COUNT),
-            ArrayArena.forConsumer(output));
+        BatchDecoder.forConsumer(
+            (int) Math.min(data.getRowCount(), RowBatch.TARGET_ROW_COUNT), output);
     readBlocks(data, block -> decoder.readBlock(block, output));
     decoder.flush(output);
   }

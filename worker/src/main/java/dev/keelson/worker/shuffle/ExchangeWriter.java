@@ -134,6 +134,11 @@ public final class ExchangeWriter implements Operator {
     return false;
   }
 
+  @Override
+  public boolean prefersPackedRows() {
+    return true;
+  }
+
   private void releaseMemory() {
     flushRun();
     writeSegment();

@@ -14,7 +14,7 @@ import java.nio.ByteBuffer;
  */
 final class OutputFiles {
   private static final int MAGIC = 0x534C454B;
-  private static final int VERSION = 2;
+  private static final int VERSION = 3;
   private static final int TRAILER_BYTES = 4 * Integer.BYTES;
 
   private OutputFiles() {}
