@@ -271,8 +271,11 @@ public final class PackedBatch {
     return mapColumns(rowCount - count, rows, column -> column.removeRows(rowIndexes, count));
   }
 
-  /** Returns the rows {@code [offset, offset + count)}, which are the first of {@code words}. */
+  /** Returns a copy of the rows {@code [offset, offset + count)} in {@code words}. */
   PackedBatch slice(int offset, int count, RowWords words) {
+    for (int index = 0, wordCount = getWordCount(); index < wordCount; index++) {
+      System.arraycopy(rows.getWords(index), offset, words.getWords(index), 0, count);
+    }
     return mapColumns(count, words, column -> column.slice(offset, count));
   }
 

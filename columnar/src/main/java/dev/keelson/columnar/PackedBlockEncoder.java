@@ -35,7 +35,7 @@ public final class PackedBlockEncoder {
           BatchEncoder.startBlock(count, columnCount + (hasPartitionColumn ? 1 : 0), output);
       byte[] layout = run.getEncodedLayout(encoder);
       output.writeBytes(layout, 0, layout.length);
-      run.getWords().writeRows(row, count, run.getRowBitCount(), output);
+      rows.getRows().writeRows(row, count, run.getRowBitCount(), output);
       for (int index = 0; index < valueColumnCount; index++) {
         int header = writeColumn(rows.getColumn(index), row, count);
         output.getArray()[headerPosition++] = (byte) header;

@@ -11,11 +11,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PartitionedRows implements AutoCloseable {
   private final int[] startRows;
-  private final PartitionedWords words;
-
-  /** The columns, without their words. */
   private final PackedBatch rows;
-
   private final int rowBitCount;
 
   /** The dense string columns, whose size limits the rows of a block. */
@@ -25,9 +21,8 @@ public final class PartitionedRows implements AutoCloseable {
 
   private byte @Nullable [] encodedLayout;
 
-  PartitionedRows(int[] startRows, PartitionedWords words, PackedBatch rows) {
+  PartitionedRows(int[] startRows, PackedBatch rows) {
     this.startRows = startRows;
-    this.words = words;
     this.rows = rows;
     this.rowBitCount = rows.getRowBitCount();
     List<Column> stringColumns = new ArrayList<>();
@@ -43,14 +38,8 @@ public final class PartitionedRows implements AutoCloseable {
   }
 
   static PartitionedRows createEmpty(int partitionCount) {
-    return fromBatch(
-        new int[partitionCount + 1], new PackedBatch(0, new RowWords(0), new PackedColumn[0]));
-  }
-
-  /** Takes {@code batch}, whose rows are in the order of their partitions. */
-  static PartitionedRows fromBatch(int[] startRows, PackedBatch batch) {
     return new PartitionedRows(
-        startRows, new PartitionedWords(batch.getRows(), startRows, batch.getWordCount()), batch);
+        new int[partitionCount + 1], new PackedBatch(0, new RowWords(0), new PackedColumn[0]));
   }
 
   public int getPartitionCount() {
@@ -74,20 +63,17 @@ public final class PartitionedRows implements AutoCloseable {
   public PartitionedRows mergePartitions(int width) {
     int[] mergedStartRows = new int[getPartitionCount() / width + 1];
     Arrays.setAll(mergedStartRows, partition -> startRows[partition * width]);
-    return new PartitionedRows(mergedStartRows, words, rows);
+    return new PartitionedRows(mergedStartRows, rows);
   }
 
   public long getRetainedBytes() {
-    return computeSeparateBytes() + words.getRetainedBytes();
-  }
-
-  private long computeSeparateBytes() {
-    return rows.getRetainedBytes() - rows.getRows().getRetainedBytes();
+    return rows.getRetainedBytes() + (long) Integer.BYTES * startRows.length;
   }
 
   /** Returns roughly the size of all partitions as blocks. */
   public long estimateEncodedBytes() {
-    return computeSeparateBytes() + BitPacking.getPackedBytes(getRowCount(), rowBitCount);
+    long separateBytes = rows.getRetainedBytes() - rows.getRows().getRetainedBytes();
+    return separateBytes + BitPacking.getPackedBytes(getRowCount(), rowBitCount);
   }
 
   /** Returns how many of the rows {@code [start, end)} belong in one batch or block. */
@@ -109,7 +95,7 @@ public final class PartitionedRows implements AutoCloseable {
 
   /** Returns the rows {@code [offset, offset + count)}. */
   public RowBatch unpackRows(int offset, int count, ArrayArena arena) {
-    PackedBatch slice = copyRows(offset, count, new RowWords(count));
+    PackedBatch slice = rows.slice(offset, count, new RowWords(count));
     RowBatch batch = slice.unpackRows(arena);
     slice.releaseArrays();
     return batch;
@@ -117,16 +103,7 @@ public final class PartitionedRows implements AutoCloseable {
 
   /** Like {@link #unpackRows}, but the rows stay packed; see {@link PackedBatch#createView}. */
   public RowBatch copyPackedRows(int offset, int count, ArrayArena arena) {
-    return copyRows(offset, count, new RowWords(count, arena)).createView(arena);
-  }
-
-  private PackedBatch copyRows(int offset, int count, RowWords target) {
-    words.copyRows(offset, count, target);
-    return rows.slice(offset, count, target);
-  }
-
-  PartitionedWords getWords() {
-    return words;
+    return rows.slice(offset, count, new RowWords(count, arena)).createView(arena);
   }
 
   /** Returns the {@link RowLayout} as all blocks of these rows store it. */
@@ -148,6 +125,6 @@ public final class PartitionedRows implements AutoCloseable {
   /** Passes the rows' arrays to {@link ArrayPool}. */
   @Override
   public void close() {
-    words.releaseArrays();
+    rows.releaseArrays();
   }
 }

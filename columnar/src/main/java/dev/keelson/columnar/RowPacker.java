@@ -159,9 +159,10 @@ public final class RowPacker {
     rowCountSinceReview += batch.getRowCount();
   }
 
-  /** Replaces each of {@code batches} whose layout differs from that of the run's {@code last}. */
-  void unifyLayouts(List<PackedBatch> batches, PackedBatch last) {
+  /** Replaces each of the run's {@code batches} whose layout differs from that of the last. */
+  void unifyLayouts(List<PackedBatch> batches) {
     ArrayArena arena = ArrayArena.createReusing();
+    PackedBatch last = batches.getLast();
     batches.replaceAll(
         batch -> haveEqualLayouts(batch, last) ? batch : repackBatch(batch, last, arena));
   }
@@ -175,7 +176,7 @@ public final class RowPacker {
     }
   }
 
-  static boolean haveEqualLayouts(PackedBatch left, PackedBatch right) {
+  private static boolean haveEqualLayouts(PackedBatch left, PackedBatch right) {
     for (int index = 0; index < left.getColumnCount(); index++) {
       if (!haveEqualLayouts(left.getColumn(index), right.getColumn(index))) {
         return false;

@@ -6,29 +6,21 @@ import java.util.List;
 
 /** Buffers packed rows and orders them by partition with a counting sort. Not thread-safe. */
 public final class RowScatterer {
-  // The rows of a group stay in the L2 cache, unless its partitions' ranges would then be too
-  // short.
-  private static final int MIN_GROUP_ROW_COUNT = 3 << 10;
-  private static final int MAX_CACHED_GROUP_ROW_COUNT = 15 << 10;
-  private static final int TARGET_RANGE_LENGTH = 60;
-  private static final int MIN_RANGE_LENGTH = 24;
-
-  /** With more partitions, a run is one group. */
-  private static final int MAX_GROUPED_PARTITION_COUNT = 4096;
-
   private final RowPacker packer;
   private final int partitionCount;
-  private final int groupRowCount;
-  private final List<SortedGroup> groups = new ArrayList<>();
 
-  // The batches after the last group, each row's partition, and the row count of each partition.
-  private List<PackedBatch> openBatches = new ArrayList<>();
-  private List<int[]> openPartitions = new ArrayList<>();
-  private final int[] openRowCounts;
-  private int openRowCount;
+  /** Consecutive batches that {@link WordScatterer} moves together. */
+  @SuppressWarnings("ArrayRecordComponent") // Instances are never compared.
+  private record Group(int endBatch, int endRow, int[] partitionRowCounts) {}
 
+  private final List<Group> finishedGroups = new ArrayList<>();
+  // Those of the open group.
+  private final int[] partitionRowCounts;
+  private final List<PackedBatch> batches = new ArrayList<>();
+
+  // For each batch, each row's partition, and during sortRows its position in the result.
+  private final List<int[]> destinations = new ArrayList<>();
   private int rowCount;
-  private int wordCount;
 
   /** The size of the batches, and of the sorted copies of the values beside their rows. */
   private long bufferedBytes;
@@ -36,16 +28,7 @@ public final class RowScatterer {
   public RowScatterer(RowPacker packer, int partitionCount) {
     this.packer = packer;
     this.partitionCount = partitionCount;
-    this.openRowCounts = new int[partitionCount];
-    this.groupRowCount =
-        partitionCount > MAX_GROUPED_PARTITION_COUNT
-            ? Integer.MAX_VALUE
-            : Math.max(
-                MIN_RANGE_LENGTH * partitionCount,
-                Math.clamp(
-                    (long) TARGET_RANGE_LENGTH * partitionCount,
-                    MIN_GROUP_ROW_COUNT,
-                    MAX_CACHED_GROUP_ROW_COUNT));
+    this.partitionRowCounts = new int[partitionCount];
   }
 
   public int getRowCount() {
@@ -57,7 +40,7 @@ public final class RowScatterer {
    * their unpacked size, because the next batch may widen the layout of all rows.
    */
   public long getRetainedBytes() {
-    long rowBytes = (long) Long.BYTES * wordCount;
+    long rowBytes = rowCount == 0 ? 0 : (long) Long.BYTES * batches.getLast().getWordCount();
     long packedBytes = Math.max(bufferedBytes, rowBytes * rowCount) + rowBytes * rowCount;
     return Math.max(packedBytes, (long) packer.getUnpackedRowBytes() * rowCount);
   }
@@ -71,36 +54,31 @@ public final class RowScatterer {
     if (count == 0) {
       return;
     }
+    finishFullGroup();
     PackedBatch packed = packer.packBatch(batch);
     int[] rowPartitions = ArrayPool.INTS.acquireArray(count);
     System.arraycopy(partitions, 0, rowPartitions, 0, count);
     if (partitionCount == 1) {
-      openRowCounts[0] += count;
+      partitionRowCounts[0] += count;
     } else {
-      countRows(partitions, count, openRowCounts);
+      countRows(partitions, count, partitionRowCounts);
     }
-    openBatches.add(packed);
-    openPartitions.add(rowPartitions);
-    openRowCount += count;
+    batches.add(packed);
+    destinations.add(rowPartitions);
     rowCount += count;
-    wordCount = packed.getWordCount();
     bufferedBytes += packed.getRetainedBytes() + (long) Integer.BYTES * rowPartitions.length;
     for (int index = 0; index < packed.getColumnCount(); index++) {
       bufferedBytes += computeSortedBytes(packed.getColumn(index));
     }
-    if (openRowCount >= groupRowCount && partitionCount > 1) {
-      finishGroup();
-    }
   }
 
-  private void finishGroup() {
-    packer.unifyLayouts(openBatches, openBatches.getLast());
-    groups.add(new SortedGroup(openBatches, openPartitions, openRowCounts));
-    openBatches = new ArrayList<>();
-    openPartitions = new ArrayList<>();
-    Arrays.fill(openRowCounts, 0);
-    openRowCount = 0;
-    bufferedBytes += (long) Integer.BYTES * partitionCount;
+  private void finishFullGroup() {
+    int startRow = finishedGroups.isEmpty() ? 0 : finishedGroups.getLast().endRow();
+    if (rowCount - startRow >= WordScatterer.getGroupRowCount(partitionCount)) {
+      finishedGroups.add(new Group(batches.size(), rowCount, partitionRowCounts.clone()));
+      Arrays.fill(partitionRowCounts, 0);
+      bufferedBytes += (long) Integer.BYTES * partitionCount;
+    }
   }
 
   private static void countRows(int[] partitions, int count, int[] rowCounts) {
@@ -125,37 +103,35 @@ public final class RowScatterer {
     if (rowCount == 0) {
       return PartitionedRows.createEmpty(partitionCount);
     }
-    PartitionedRows rows;
-    if (partitionCount == 1 && openBatches.size() == 1) {
-      rows = PartitionedRows.fromBatch(new int[] {0, rowCount}, openBatches.removeLast());
-    } else {
-      rows = joinGroups();
-    }
-    removeRows();
-    return rows;
-  }
-
-  private PartitionedRows joinGroups() {
-    if (openRowCount > 0) {
-      finishGroup();
-    }
-    PackedBatch last = groups.getLast().getBatches().getLast();
     int[] startRows = new int[partitionCount + 1];
-    for (SortedGroup group : groups) {
-      group.unifyLayout(packer, last);
-      int[] startOffsets = group.getStartOffsets();
-      for (int partition = 0; partition <= partitionCount; partition++) {
-        startRows[partition] += startOffsets[partition];
+    finishedGroups.add(new Group(batches.size(), rowCount, partitionRowCounts));
+    for (Group group : finishedGroups) {
+      int[] rowCounts = group.partitionRowCounts();
+      for (int partition = 0, endRow = 0; partition < partitionCount; partition++) {
+        endRow += rowCounts[partition];
+        startRows[partition + 1] += endRow;
       }
     }
-    PartitionedRows rows =
-        new PartitionedRows(
-            startRows,
-            new PartitionedWords(groups, startRows, last.getWordCount()),
-            new RunPermutation(groups, startRows).permuteColumns());
-    groups.forEach(SortedGroup::releaseOffsets);
-    groups.clear();
-    return rows;
+    PackedBatch sortedRows =
+        partitionCount == 1 && batches.size() == 1
+            ? batches.removeLast()
+            : scatterBatches(startRows);
+    removeRows();
+    return new PartitionedRows(startRows, sortedRows);
+  }
+
+  private PackedBatch scatterBatches(int[] startRows) {
+    packer.unifyLayouts(batches);
+    WordScatterer words = new WordScatterer(startRows, batches.getLast().getWordCount());
+    int startBatch = 0;
+    for (Group group : finishedGroups) {
+      words.addGroup(
+          batches.subList(startBatch, group.endBatch()),
+          destinations.subList(startBatch, group.endBatch()),
+          group.partitionRowCounts());
+      startBatch = group.endBatch();
+    }
+    return new RunPermutation(batches, destinations, rowCount).permuteColumns(words.getRows());
   }
 
   /** Discards the buffered rows. */
@@ -163,17 +139,13 @@ public final class RowScatterer {
     if (rowCount == 0) {
       return;
     }
-    for (SortedGroup group : groups) {
-      group.releaseOffsets();
-      group.getWords().releaseArrays();
+    batches.forEach(PackedBatch::releaseArrays);
+    batches.clear();
+    finishedGroups.clear();
+    while (!destinations.isEmpty()) {
+      ArrayPool.INTS.releaseArray(destinations.removeLast());
     }
-    groups.clear();
-    openBatches.forEach(PackedBatch::releaseArrays);
-    openBatches.clear();
-    openPartitions.forEach(ArrayPool.INTS::releaseArray);
-    openPartitions.clear();
-    Arrays.fill(openRowCounts, 0);
-    openRowCount = 0;
+    Arrays.fill(partitionRowCounts, 0);
     rowCount = 0;
     bufferedBytes = 0;
     packer.startRun();

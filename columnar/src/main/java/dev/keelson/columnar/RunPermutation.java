@@ -3,81 +3,26 @@ package dev.keelson.columnar;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
 
-/** Copies the values beside the rows of a run of one layout into the order of their partitions. */
+/**
+ * Copies the values beside the rows of packed batches of one layout into one batch, with each row
+ * at a given position.
+ */
 final class RunPermutation {
-  private final List<SortedGroup> groups;
-  private final int[] startRows;
+  private final List<PackedBatch> batches;
+  private final List<int[]> destinations;
   private final int rowCount;
-  private final List<PackedBatch> batches = new ArrayList<>();
 
-  /** For each batch, each row's position; empty until a dense column needs them. */
-  private final List<int[]> destinations = new ArrayList<>();
-
-  /** For each group and partition, the distance from a row's offset to its position. */
-  private final int[][] shifts;
-
-  /** {@code startRows} has the first position of each partition, and then the row count. */
-  RunPermutation(List<SortedGroup> groups, int[] startRows) {
-    this.groups = groups;
-    this.startRows = startRows;
-    this.rowCount = startRows[startRows.length - 1];
-    this.shifts = new int[groups.size()][];
-    groups.forEach(group -> batches.addAll(group.getBatches()));
+  /** Row r of batch b goes to position {@code destinations.get(b)[r]}, below {@code rowCount}. */
+  RunPermutation(List<PackedBatch> batches, List<int[]> destinations, int rowCount) {
+    this.batches = batches;
+    this.destinations = destinations;
+    this.rowCount = rowCount;
   }
 
-  private void computeShifts() {
-    int[] nextPositions = startRows.clone();
-    for (int index = 0; index < shifts.length; index++) {
-      int[] startOffsets = groups.get(index).getStartOffsets();
-      shifts[index] = new int[startOffsets.length - 1];
-      for (int partition = 0; partition < shifts[index].length; partition++) {
-        shifts[index][partition] = nextPositions[partition] - startOffsets[partition];
-        nextPositions[partition] += startOffsets[partition + 1] - startOffsets[partition];
-      }
-    }
-  }
-
-  /** Replaces the groups' offsets by positions, which are then the {@link #destinations}. */
-  private void computeDestinations() {
-    for (int groupIndex = 0; groupIndex < groups.size(); groupIndex++) {
-      SortedGroup group = groups.get(groupIndex);
-      destinations.addAll(group.getOffsets());
-      if (groups.size() == 1) {
-        return;
-      }
-      int[] startOffsets = group.getStartOffsets();
-      int[] rowShifts = ArrayPool.INTS.acquireArray(startOffsets[startOffsets.length - 1]);
-      for (int partition = 0; partition < startOffsets.length - 1; partition++) {
-        Arrays.fill(
-            rowShifts,
-            startOffsets[partition],
-            startOffsets[partition + 1],
-            shifts[groupIndex][partition]);
-      }
-      for (int index = 0; index < group.getBatches().size(); index++) {
-        addShifts(
-            rowShifts, group.getBatches().get(index).getRowCount(), group.getOffsets().get(index));
-      }
-      ArrayPool.INTS.releaseArray(rowShifts);
-    }
-  }
-
-  private static void addShifts(int[] rowShifts, int count, int[] offsets) {
-    for (int row = 0; row < count; row++) {
-      offsets[row] += rowShifts[offsets[row]];
-    }
-  }
-
-  /** Returns the columns of the whole run, as a batch without words. */
-  PackedBatch permuteColumns() {
+  /** Returns the batch of {@code sortedRows}, whose words are already at their positions. */
+  PackedBatch permuteColumns(RowWords sortedRows) {
     PackedBatch last = batches.getLast();
-    computeShifts();
-    if (IntStream.range(0, last.getColumnCount())
-        .anyMatch(index -> last.getColumn(index) instanceof PackedColumn.Dense)) {
-      computeDestinations();
-    }
     PackedColumn[] columns = new PackedColumn[last.getColumnCount()];
     for (int index = 0; index < columns.length; index++) {
       columns[index] =
@@ -92,7 +37,7 @@ final class RunPermutation {
                 new PackedColumn.Outliers(outliers.prediction(), sortSparseColumn(index));
           };
     }
-    return new PackedBatch(rowCount, new RowWords(0), columns);
+    return new PackedBatch(rowCount, sortedRows, columns);
   }
 
   private PackedColumn scatterLongColumn(int columnIndex) {
@@ -100,7 +45,7 @@ final class RunPermutation {
     boolean[] nulls = null;
     for (int index = 0; index < batches.size(); index++) {
       LongColumn source = (LongColumn) getValues(batches.get(index), columnIndex);
-      SortedGroup.scatterWords(
+      WordScatterer.scatterWords(
           source.getValues(), source.getRowCount(), destinations.get(index), values);
       boolean[] sourceNulls = source.getNulls();
       if (sourceNulls != null) {
@@ -202,21 +147,12 @@ final class RunPermutation {
     // Each has a row's position in its high half, and the index of its value in its low half.
     long[] sortKeys = new long[values.getRowCount()];
     int valueCount = 0;
-    for (int groupIndex = 0; valueCount < sortKeys.length; groupIndex++) {
-      SortedGroup group = groups.get(groupIndex);
-      for (int index = 0; index < group.getBatches().size(); index++) {
-        int[] offsets = group.getOffsets().get(index);
-        PackedColumn column = getSeparateColumn(group.getBatches().get(index), columnIndex);
-        for (int row : ((PackedColumn.Sparse) column).rowIndexes()) {
-          int position = offsets[row];
-          if (destinations.isEmpty()) {
-            position +=
-                shifts[groupIndex][
-                    PartitionedWords.findPartition(group.getStartOffsets(), position)];
-          }
-          sortKeys[valueCount] = (long) position << Integer.SIZE | valueCount;
-          valueCount++;
-        }
+    for (int index = 0; index < batches.size(); index++) {
+      int[] positions = destinations.get(index);
+      for (int row :
+          ((PackedColumn.Sparse) getSeparateColumn(batches.get(index), columnIndex)).rowIndexes()) {
+        sortKeys[valueCount] = (long) positions[row] << Integer.SIZE | valueCount;
+        valueCount++;
       }
     }
     Arrays.sort(sortKeys);
