@@ -20,7 +20,10 @@ final class ResidualEncoder {
   private final long typicalResidual;
   private final long minResidual;
 
-  /** A residual is an outlier if its unsigned distance from {@code minResidual} exceeds this. */
+  /**
+   * A residual is an outlier if its unsigned distance from {@code minResidual} exceeds this. If
+   * this is negative, none is.
+   */
   private long maxDistance;
 
   private long totalRowCount;
@@ -89,18 +92,34 @@ final class ResidualEncoder {
   /** Returns the number of {@code outlierRows}. */
   private int computeResiduals(
       long[] values, long[] references, int rowCount, long[] residuals, int[] outlierRows) {
-    long factor = prediction.factor();
+    long signs = subtractReferences(values, references, rowCount, residuals);
+    if (signs >= 0 || maxDistance < 0) {
+      return 0;
+    }
     // Adding Long.MIN_VALUE to both sides turns the unsigned comparison into a signed one.
     long offset = Long.MIN_VALUE - minResidual;
     long limit = Long.MIN_VALUE + maxDistance;
     int outlierCount = 0;
     for (int row = 0; row < rowCount; row++) {
-      long residual = values[row] - factor * references[row];
-      residuals[row] = residual;
-      if (residual + offset > limit) {
+      if (residuals[row] + offset > limit) {
         outlierRows[outlierCount++] = row;
       }
     }
     return outlierCount;
+  }
+
+  /** Returns a negative value if a residual is an outlier. This loop is vectorized. */
+  private long subtractReferences(
+      long[] values, long[] references, int rowCount, long[] residuals) {
+    long factor = prediction.factor();
+    long min = minResidual;
+    long max = minResidual + maxDistance;
+    long signs = 0;
+    for (int row = 0; row < rowCount; row++) {
+      long residual = values[row] - factor * references[row];
+      residuals[row] = residual;
+      signs |= (residual - min) | (max - residual);
+    }
+    return signs;
   }
 }

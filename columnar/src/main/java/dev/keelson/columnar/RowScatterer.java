@@ -19,6 +19,7 @@ public final class RowScatterer {
   private final List<PackedBatch> batches = new ArrayList<>();
 
   // For each batch, each row's partition, and during sortRows its position in the result.
+  // With one partition, they are unset until then.
   private final List<int[]> destinations = new ArrayList<>();
   private int rowCount;
 
@@ -57,10 +58,10 @@ public final class RowScatterer {
     finishFullGroup();
     PackedBatch packed = packer.packBatch(batch);
     int[] rowPartitions = ArrayPool.INTS.acquireArray(count);
-    System.arraycopy(partitions, 0, rowPartitions, 0, count);
     if (partitionCount == 1) {
       partitionRowCounts[0] += count;
     } else {
+      System.arraycopy(partitions, 0, rowPartitions, 0, count);
       countRows(partitions, count, partitionRowCounts);
     }
     batches.add(packed);
@@ -122,6 +123,9 @@ public final class RowScatterer {
 
   private PackedBatch scatterBatches(int[] startRows) {
     packer.unifyLayouts(batches);
+    if (partitionCount == 1) {
+      destinations.forEach(partitions -> Arrays.fill(partitions, 0));
+    }
     WordScatterer words = new WordScatterer(startRows, batches.getLast().getWordCount());
     int startBatch = 0;
     for (Group group : finishedGroups) {

@@ -2,6 +2,8 @@ package dev.keelson.columnar;
 
 import static dev.keelson.columnar.ByteReader.createCorruptionError;
 
+import java.util.Arrays;
+
 /**
  * Encodes runs of equal 64-bit values as their count, values and lengths. The key of a stored view
  * has such runs, because the rows leave a window or an aggregation in groups. Not thread-safe.
@@ -39,25 +41,43 @@ final class RunLengthCodec {
    * Writes {@code values[offset..offset + count)}, unless most of them differ from the previous.
    */
   boolean tryWriteRuns(long[] values, int offset, int count, ByteWriter output) {
-    int maxRunCount = count / 2;
-    reserveRuns(maxRunCount);
-    int runCount = 0;
-    for (int row = offset, end = offset + count; row < end; runCount++) {
-      if (runCount == maxRunCount) {
-        return false;
-      }
-      int start = row;
-      long value = values[row++];
-      while (row < end && values[row] == value) {
-        row++;
-      }
-      runValues[runCount] = value;
-      runLengths[runCount] = (long) row - start;
+    // Counting costs little beside the search, and ends it early for a column without runs.
+    int runCount = countRuns(values, offset, count);
+    if (runCount > count / 2) {
+      return false;
+    }
+    reserveRuns(runCount);
+    findRunEnds(values, offset, count, runLengths);
+    for (int run = 0, start = 0; run < runCount; run++) {
+      int end = (int) runLengths[run];
+      runValues[run] = values[offset + start];
+      runLengths[run] = (long) end - start;
+      start = end;
     }
     output.writeVarint(runCount);
     integerCodec.writeLongs(runValues, 0, runCount, output);
     integerCodec.writeLongs(runLengths, 0, runCount, output);
     return true;
+  }
+
+  private static int countRuns(long[] values, int offset, int count) {
+    long runCount = 1;
+    for (int row = offset + 1; row < offset + count; row++) {
+      long difference = values[row] ^ values[row - 1];
+      runCount += (difference | -difference) >>> (Long.SIZE - 1);
+    }
+    return (int) runCount;
+  }
+
+  /** A loop per run would mispredict its end. */
+  private static void findRunEnds(long[] values, int offset, int count, long[] ends) {
+    int run = 0;
+    for (int index = 1; index < count; index++) {
+      long difference = values[offset + index] ^ values[offset + index - 1];
+      ends[run] = index;
+      run += (int) ((difference | -difference) >>> (Long.SIZE - 1));
+    }
+    ends[run] = count;
   }
 
   void readRuns(ByteReader input, long[] values, int offset, int count) {
@@ -67,16 +87,27 @@ final class RunLengthCodec {
     IntegerCodec.readLongs(input, runLengths, 0, runCount);
     int row = offset;
     int end = offset + count;
+    // Each run's first row gets its difference from the previous run, and a sum spreads it.
+    Arrays.fill(values, offset, end, 0);
+    long previousValue = 0;
     for (int run = 0;
         run < runCount && runLengths[run] > 0 && runLengths[run] <= end - row;
         run++) {
-      long value = runValues[run];
-      for (int runEnd = row + (int) runLengths[run]; row < runEnd; row++) {
-        values[row] = value;
-      }
+      values[row] = runValues[run] - previousValue;
+      previousValue = runValues[run];
+      row += (int) runLengths[run];
     }
+    computePrefixSums(values, offset, end);
     if (row != end) {
       throw createCorruptionError("the lengths of runs do not total %d rows".formatted(count));
+    }
+  }
+
+  private static void computePrefixSums(long[] values, int start, int end) {
+    long sum = 0;
+    for (int row = start; row < end; row++) {
+      sum += values[row];
+      values[row] = sum;
     }
   }
 
