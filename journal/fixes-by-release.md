@@ -6,7 +6,7 @@ whose sections may have changed.
 ## 0.5.0 (f8fc715c)
 
 This release fixes bugs. Each entry describes the former fault, and what to check if you used an earlier release.
-The upgrade from e39a200f can be [rolling](../docs/upgrading.md#rolling-upgrade). The protocol version is 7, and some fixes apply only once it is active, among them the corrected Debezium, Avro and Protobuf values and Trino functions of batch jobs. A stream job or materialized view that takes the new meaning of a change cannot continue after a downgrade.
+The upgrade from e39a200f can be [rolling](rolling-upgrades.md). The protocol version is 7, and some fixes apply only once it is active, among them the corrected Debezium, Avro and Protobuf values and Trino functions of batch jobs. A stream job or materialized view that takes the new meaning of a change cannot continue after a downgrade.
 
 The master log keeps format 5. These stored formats are written only once version 7 is active, after which there is no downgrade:
 
@@ -233,7 +233,7 @@ The master log keeps format 5. These stored formats are written only once versio
 
 ### Upgrades and stored state
 
-- Stop all nodes to [upgrade](../docs/upgrading.md). The protocol version is 6 and the master log has format 5, which earlier releases cannot read. The next upgrade can be [rolling](../docs/upgrading.md#rolling-upgrade).
+- Stop all nodes to [upgrade](../docs/upgrading.md). The protocol version is 6 and the master log has format 5, which earlier releases cannot read. The next upgrade can be [rolling](rolling-upgrades.md).
 - **Upgrade step:** a stream job whose meaning has changed since its release fails with `UNACCEPTED_CHANGE` before it writes, and its resume is refused. Resume it with the
   `stream.resume.accept-changes` that the error gives. This includes jobs of f316c2a and 272d3c3b that have run under 6661d097. They kept wrong function results, could overwrite
   omitted columns with NULL, and could split a total over two spellings of a PostgreSQL value.

@@ -1,5 +1,7 @@
 # Rolling upgrades: one version, activated through the log
 
+Release 0.6.0 has removed this design; see [Release compatibility](release-compatibility.md).
+
 ## Problem
 
 Nodes demanded equal protocol versions, so every release so far stopped the cluster, and with it the billing stream.
