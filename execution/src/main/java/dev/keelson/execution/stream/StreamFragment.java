@@ -17,6 +17,7 @@ import dev.keelson.execution.stream.change.UpsertOperator;
 import dev.keelson.execution.stream.state.Futures;
 import dev.keelson.protocol.control.Barrier;
 import dev.keelson.protocol.control.OperatorSnapshot;
+import dev.keelson.protocol.control.TaskIntake;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.Fragment;
 import dev.keelson.protocol.plan.JoinNode;
@@ -42,6 +43,7 @@ public final class StreamFragment implements AutoCloseable {
   private final List<BoundedJoinInput> boundedInputs = new ArrayList<>();
   private final Map<Integer, BoundedJoinInput> boundedInputsByJoinIndex = new HashMap<>();
   private final List<RefreshedJoin> refreshedJoins = new ArrayList<>();
+  private final List<UpsertOperator> upsertOperators = new ArrayList<>();
   private final OperatorContext context;
   private final StreamSettings settings;
   private final RelationKinds kinds;
@@ -180,7 +182,7 @@ public final class StreamFragment implements AutoCloseable {
           case MINI_BATCH ->
               settings.getUsesGeneralOperators()
                   ? new MiniBatchOperator(specification)
-                  : new UpsertOperator(specification, new MiniBatchOperator(specification));
+                  : createUpsertOperator(specification);
           case HOLD -> new HoldOperator(specification, state, () -> lastBarrier.getIsPartial());
           case ROW_IDS -> new RowIdOperator(specification, state);
           case FINALIZE ->
@@ -196,6 +198,25 @@ public final class StreamFragment implements AutoCloseable {
         };
     state.verifyStoreNames();
     return operator;
+  }
+
+  private Operator createUpsertOperator(OperatorSpecification specification) {
+    upsertOperators.add(new UpsertOperator(specification, new MiniBatchOperator(specification)));
+    return upsertOperators.getLast();
+  }
+
+  /** Adds the changes that wait for the next barrier to {@code intake}. */
+  public void addMergedRows(TaskIntake.Builder intake) {
+    for (UpsertOperator operator : upsertOperators) {
+      intake
+          .setMergedRowCount(intake.getMergedRowCount() + operator.estimateKeyCount())
+          .setIsMergeBufferFull(intake.getIsMergeBufferFull() || operator.isFull());
+    }
+  }
+
+  /** Returns about how many rows the last barrier has emitted for merged changes. */
+  public long getFlushedKeyCount() {
+    return upsertOperators.stream().mapToLong(UpsertOperator::getFlushedKeyCount).sum();
   }
 
   private Operator createIncrementalOperator(

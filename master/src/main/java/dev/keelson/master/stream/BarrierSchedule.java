@@ -58,6 +58,7 @@ final class BarrierSchedule {
   private int earlyBarrierCount;
 
   private long earlyPeriodMillis;
+  private boolean followsCrashes;
 
   BarrierSchedule(long intervalMillis, long nowMillis) {
     this.intervalMillis = intervalMillis;
@@ -66,12 +67,18 @@ final class BarrierSchedule {
 
   /** Checkpoints early, so that a job makes progress even if its executions keep failing. */
   void handleExecutionStart(boolean followsCrashes, long nowMillis) {
+    this.followsCrashes = followsCrashes;
     earlyPeriodMillis =
         followsCrashes
             ? Math.min(getMinPeriodMillis(), MAX_PERIOD_AFTER_CRASHES_MILLIS)
             : getMinPeriodMillis();
     lastStartTimeMillis = nowMillis + FIRST_BARRIER_DELAY_MILLIS - earlyPeriodMillis;
     earlyBarrierCount = 3;
+  }
+
+  /** Returns whether the job needs its next checkpoint to show that it makes progress. */
+  boolean isRecoveringFromCrashes() {
+    return followsCrashes && earlyBarrierCount > 0;
   }
 
   boolean isBarrierDue(long nowMillis) {

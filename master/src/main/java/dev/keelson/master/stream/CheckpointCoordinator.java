@@ -4,6 +4,7 @@ import dev.keelson.execution.stream.BoundedScans;
 import dev.keelson.master.stream.StreamAction.DecideCheckpoint;
 import dev.keelson.protocol.control.Barrier;
 import dev.keelson.protocol.control.ExecutionId;
+import dev.keelson.protocol.control.RecordLimit;
 import dev.keelson.protocol.control.StreamCheckpoint;
 import dev.keelson.protocol.control.StreamDeployment;
 import dev.keelson.protocol.control.TaskSnapshot;
@@ -41,6 +42,7 @@ final class CheckpointCoordinator {
   private final BarrierSchedule schedule;
   private final CheckpointTracer tracer;
   private final RecordLimitPolicy recordLimits;
+  private final ChangeMergePolicy merges;
   private final ProgressTracker progress;
   private final PublicationMonitor publications;
 
@@ -54,6 +56,10 @@ final class CheckpointCoordinator {
   /** Whether an earlier leader may have sent the next barrier, without this one's monitor. */
   private boolean mayHaveInheritedBarrier;
 
+  /** The limit of the latest barrier, including any raise. */
+  private RecordLimit recordLimit = RecordLimit.getDefaultInstance();
+
+  private boolean isBarrierDelayed;
   private boolean hasOverlappedPublication;
   private boolean canReleaseChanges;
 
@@ -66,6 +72,7 @@ final class CheckpointCoordinator {
     schedule = new BarrierSchedule(intervalMillis, nowMillis);
     tracer = new CheckpointTracer(job.jobId(), intervalMillis, nowMillis);
     recordLimits = new RecordLimitPolicy(intervalMillis);
+    merges = new ChangeMergePolicy(job.plan().getStream(), recordLimits);
     progress = new ProgressTracker(job.jobId(), job.checkpoint(), intervalMillis, nowMillis);
     checkpoint = Watermarks.applyReset(job);
     publishedCheckpointId = job.publishedCheckpointId();
@@ -104,8 +111,44 @@ final class CheckpointCoordinator {
     return checkpoint.getCheckpointId() - publishedCheckpointId >= MAX_UNPUBLISHED_CHECKPOINT_COUNT;
   }
 
+  /**
+   * Decides from the tasks' statuses whether the next checkpoint may grow, and returns a record
+   * limit that the sources do not have yet.
+   */
+  Optional<RecordLimit> sampleIntake(Execution execution, long nowMillis) {
+    long checkpointId = checkpoint.getCheckpointId();
+    isBarrierDelayed = false;
+    if (!merges.hasMergingSink() || !isIdle() || schedule.isRecoveringFromCrashes()) {
+      return Optional.empty();
+    }
+    long elapsedMillis = schedule.getTimeSinceBarrierMillis(nowMillis);
+    Intake intake = merges.addHiddenRows(Intake.sumStatuses(execution.getStatuses(), checkpointId));
+    isBarrierDelayed =
+        !isSinkBehind()
+            && checkpoint.getExecution().equals(execution.getId())
+            && merges.delaysBarrier(
+                intake,
+                elapsedMillis,
+                progress.getLagMillis(nowMillis),
+                publishedCheckpointId < checkpointId);
+    if (isBarrierDelayed) {
+      progress.recordDelayedBarrier(nowMillis);
+    }
+    long recordCount = merges.computeRecordLimit(intake, elapsedMillis);
+    if (recordCount <= recordLimit.getRecordCount()) {
+      return Optional.empty();
+    }
+    recordLimit =
+        RecordLimit.newBuilder().setCheckpointId(checkpointId).setRecordCount(recordCount).build();
+    return Optional.of(recordLimit);
+  }
+
+  RecordLimit getRecordLimit() {
+    return recordLimit;
+  }
+
   boolean isBarrierDue(long nowMillis) {
-    return schedule.isBarrierDue(nowMillis)
+    return (schedule.isBarrierDue(nowMillis) && !isBarrierDelayed)
         || (!wasBarrierEarly && VersionRanges.beginsRange(checkpoint))
         || canReleaseChanges
         || (checkpoint.getMaySplitCommit()
@@ -146,6 +189,11 @@ final class CheckpointCoordinator {
     state = new Collecting();
     wasBarrierEarly = !schedule.isBarrierDue(nowMillis);
     canReleaseChanges = false;
+    recordLimit =
+        RecordLimit.newBuilder()
+            .setCheckpointId(getNextCheckpointId())
+            .setRecordCount(RecordLimitPolicy.getRecordLimit(checkpoint))
+            .build();
     publications.beginPolls();
     schedule.recordBarrier(getNextCheckpointId(), nowMillis);
     tracer.recordBarrier(getNextCheckpointId(), nowMillis);
@@ -169,6 +217,7 @@ final class CheckpointCoordinator {
   }
 
   void abortBarrier() {
+    recordLimit = RecordLimit.getDefaultInstance();
     if (state instanceof Collecting) {
       state = new Idle();
     }
@@ -185,11 +234,12 @@ final class CheckpointCoordinator {
 
   private DecideCheckpoint startDecision(
       Execution execution, List<TaskSnapshot> snapshots, long nowMillis) {
-    long recordLimit = recordLimits.recordCheckpoint(checkpoint, snapshots);
+    merges.recordCheckpoint(snapshots);
+    long nextLimit = recordLimits.recordCheckpoint(checkpoint, snapshots);
     DecideCheckpoint decision =
         progress.addVisibleTime(
             assembler.assembleCheckpoint(
-                checkpoint, publishedCheckpointId, execution, snapshots, recordLimit));
+                checkpoint, publishedCheckpointId, execution, snapshots, nextLimit));
     hasOverlappedPublication = publications.endPolls() || mayHaveInheritedBarrier;
     mayHaveInheritedBarrier = false;
     if (VersionRanges.maySplitCommit(

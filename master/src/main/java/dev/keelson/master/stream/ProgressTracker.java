@@ -69,6 +69,11 @@ final class ProgressTracker {
     return restartCount;
   }
 
+  /** A barrier that is delayed on purpose is not overdue. */
+  void recordDelayedBarrier(long nowMillis) {
+    stallTimeMillis = Math.max(stallTimeMillis, computeStallTime(nowMillis, 0));
+  }
+
   void recordBarrier(long nowMillis) {
     barrierTimeMillis = nowMillis;
   }

@@ -14,7 +14,8 @@ import java.util.TreeMap;
  * one.
  *
  * <p>The budget is in sink rows, so a query that aggregates many records into few rows is not
- * slowed by a sink whose commits have a high fixed cost.
+ * slowed by a sink whose commits have a high fixed cost. {@link ChangeMergePolicy} raises the limit
+ * while the changes of a keyed sink merge.
  */
 final class RecordLimitPolicy {
   static final long MIN_ROW_BUDGET = 250_000;
@@ -22,9 +23,13 @@ final class RecordLimitPolicy {
   /** A checkpoint may have the rows that the sinks accept in this time, or in one interval. */
   private static final long MIN_PUBLICATION_BUDGET_MILLIS = 5000;
 
+  private static final double ASSUMED_ROWS_PER_MILLISECOND =
+      (double) MIN_ROW_BUDGET / MIN_PUBLICATION_BUDGET_MILLIS;
+
   private final long publicationBudgetMillis;
   private final NavigableMap<Long, Long> rowCountsByCheckpointId = new TreeMap<>();
   private long rowBudget = MIN_ROW_BUDGET;
+  private double rowsPerMillisecond = ASSUMED_ROWS_PER_MILLISECOND;
 
   RecordLimitPolicy(long checkpointIntervalMillis) {
     publicationBudgetMillis = Math.max(MIN_PUBLICATION_BUDGET_MILLIS, checkpointIntervalMillis);
@@ -57,6 +62,20 @@ final class RecordLimitPolicy {
       rowBudget =
           Math.max(
               MIN_ROW_BUDGET, rowCount * publicationBudgetMillis / Math.max(1, durationMillis));
+      rowsPerMillisecond = (double) rowCount / Math.max(1, durationMillis);
+      // The time of a short publication may be its fixed cost.
+      if (durationMillis < MIN_PUBLICATION_BUDGET_MILLIS) {
+        rowsPerMillisecond = Math.max(rowsPerMillisecond, ASSUMED_ROWS_PER_MILLISECOND);
+      }
     }
+  }
+
+  /** Returns an estimate of the sinks' rate in a large commit. */
+  double getRowsPerMillisecond() {
+    return rowsPerMillisecond;
+  }
+
+  long getRowBudget() {
+    return rowBudget;
   }
 }

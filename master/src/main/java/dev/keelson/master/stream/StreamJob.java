@@ -213,9 +213,12 @@ final class StreamJob {
     if (report != null && current != null && report.getExecution().equals(current.getId())) {
       // The commands since the previous connection ended are lost.
       sendCommand(workerId, current, StreamCommand.newBuilder().setIsThrottled(isThrottled));
-      if (!checkpoints.isIdle()) {
-        sendCommand(workerId, current, createBarrierCommand());
-      }
+      sendCommand(
+          workerId,
+          current,
+          checkpoints.isIdle()
+              ? StreamCommand.newBuilder().setRecordLimit(checkpoints.getRecordLimit())
+              : createBarrierCommand());
       handleReport(workerId, report, nowMillis);
       return;
     }
@@ -547,6 +550,10 @@ final class StreamJob {
     if (!checkpoints.isSinkBehind()) {
       spareWarmer.advanceTime(current, this::createDeploymentCommand, nowMillis);
     }
+    checkpoints
+        .sampleIntake(current, nowMillis)
+        .ifPresent(
+            limit -> broadcastCommand(current, StreamCommand.newBuilder().setRecordLimit(limit)));
     if (checkpoints.isIdle()
         && !checkpoints.isSinkBehind()
         && (isStopping()

@@ -84,8 +84,22 @@ final class SimulatedStreamCluster extends SimulatedStreamEnvironment {
   }
 
   SimulatedStreamCluster(long seed, int workerCount, int parallelism, long intervalMillis) {
+    this(seed, workerCount, parallelism, intervalMillis, false);
+  }
+
+  SimulatedStreamCluster(
+      long seed, int workerCount, int parallelism, long intervalMillis, boolean hasMergingSink) {
     super(seed);
     JobPlan.Builder builder = PLAN.toBuilder();
+    if (hasMergingSink) {
+      builder
+          .getStreamBuilder()
+          .getStagesBuilder(0)
+          .getFragmentBuilder()
+          .addNodesBuilder()
+          .getStreamBuilder()
+          .getMiniBatchBuilder();
+    }
     builder
         .getStreamBuilder()
         .getSettingsBuilder()

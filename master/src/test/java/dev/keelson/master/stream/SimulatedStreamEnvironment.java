@@ -1,6 +1,7 @@
 package dev.keelson.master.stream;
 
 import dev.keelson.protocol.control.StreamReport;
+import dev.keelson.protocol.control.TaskIntake;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
@@ -12,6 +13,11 @@ public abstract class SimulatedStreamEnvironment {
   final Set<String> stagedFiles = new TreeSet<>();
   boolean isOverloaded;
   long unreadAgeMillis;
+
+  /** What each task reports since its last barrier, and its backlog. */
+  TaskIntake intake = TaskIntake.getDefaultInstance();
+
+  long backlogRecordCount;
 
   /** Added to the unread age in snapshots. */
   long backlogMillis;

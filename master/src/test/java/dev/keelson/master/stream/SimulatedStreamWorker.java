@@ -132,10 +132,12 @@ public final class SimulatedStreamWorker {
                 .addStatusesBuilder()
                 .setTask(StreamTopology.createTaskId(0, taskIndex))
                 .setBarrierCheckpointId(barrierId)
+                .setIntake(cluster.intake.toBuilder().setCheckpointId(barrierId))
                 .setCpuUtilization(cluster.isOverloaded ? 1 : 0.1)
                 .getSourceBuilder()
                 .setUnreadAgeMillis(cluster.unreadAgeMillis)
-                .setBacklogRecordCount(cluster.isOverloaded ? cluster.getTimeMillis() : 0);
+                .setBacklogRecordCount(
+                    cluster.isOverloaded ? cluster.getTimeMillis() : cluster.backlogRecordCount);
         if (cluster.getTimeMillis() >= sourceOutageStartMillis) {
           source
               .clearBacklogRecordCount()
@@ -157,6 +159,7 @@ public final class SimulatedStreamWorker {
   long sourceOutageStartMillis = Long.MAX_VALUE;
   boolean isAlive = true;
   boolean isThrottled;
+  long recordLimit;
 
   /** Identifies the current control connection, and is 0 while there is none. */
   long connectionId;
@@ -194,6 +197,12 @@ public final class SimulatedStreamWorker {
                 .build());
   }
 
+  void reportStatus() {
+    if (execution != null) {
+      cluster.sendReport(this, execution.createStatusReport().build());
+    }
+  }
+
   void crash() {
     isAlive = false;
     execution = null;
@@ -223,6 +232,11 @@ public final class SimulatedStreamWorker {
       switch (command.getKindCase()) {
         case IS_CANCELLED -> execution = null;
         case IS_THROTTLED -> isThrottled = command.getIsThrottled();
+        case RECORD_LIMIT -> {
+          if (command.getRecordLimit().getCheckpointId() == execution.barrierId) {
+            recordLimit = Math.max(recordLimit, command.getRecordLimit().getRecordCount());
+          }
+        }
         default -> emitBarrier(execution, command.getBarrier());
       }
     }
@@ -236,6 +250,7 @@ public final class SimulatedStreamWorker {
     }
     assertThat(checkpointId).isEqualTo(current.barrierId + 1);
     current.barrierId = checkpointId;
+    recordLimit = barrier.getRecordLimit();
     cluster.sendReport(this, current.createStatusReport().build());
     for (int taskIndex : current.files.keySet()) {
       TaskSnapshot snapshot = current.takeSnapshot(taskIndex, barrier);

@@ -1,6 +1,7 @@
 package dev.keelson.worker.stream;
 
 import dev.keelson.protocol.control.Barrier;
+import dev.keelson.protocol.control.RecordLimit;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -13,6 +14,7 @@ final class SourceControl {
 
   private final List<Runnable> barrierListeners = new CopyOnWriteArrayList<>();
   private volatile Receipt receipt = new Receipt(Barrier.getDefaultInstance(), 0);
+  private volatile RecordLimit raisedLimit = RecordLimit.getDefaultInstance();
   private volatile boolean isThrottled;
   private volatile List<String> positionWarnings = List.of();
 
@@ -45,6 +47,16 @@ final class SourceControl {
     return latest.barrier().getCheckpointId() == barrier.getCheckpointId()
         ? latest.timeNanos()
         : System.nanoTime();
+  }
+
+  /** Returns 0 unless the leader has raised the limit of the barrier of {@code checkpointId}. */
+  long getRaisedRecordLimit(long checkpointId) {
+    RecordLimit limit = raisedLimit;
+    return limit.getCheckpointId() == checkpointId ? limit.getRecordCount() : 0;
+  }
+
+  void raiseRecordLimit(RecordLimit limit) {
+    raisedLimit = limit;
   }
 
   boolean isThrottled() {

@@ -163,6 +163,7 @@ final class SourceInput implements TaskInput {
     if (startNanos - statusTimeNanos >= STATUS_INTERVAL_NANOS) {
       updateStatus();
     }
+    recordLimit = Math.max(recordLimit, control.getRaisedRecordLimit(checkpointId));
     boolean readsRange = reader instanceof VersionedReader ranges && !ranges.isRangeFinished();
     if (!readsRange || recordCount >= recordLimit) {
       rangeReadPermit.release();
@@ -268,6 +269,11 @@ final class SourceInput implements TaskInput {
         () -> positions.putAllPositions(reader.getPositions()));
     recordCount = 0;
     filter.addToSnapshot(snapshot);
+  }
+
+  @Override
+  public long getRecordCount() {
+    return recordCount;
   }
 
   @Override

@@ -132,6 +132,7 @@ public final class StreamRuntime implements AutoCloseable {
         sources.setBarrier(command.getBarrier());
         SinkWarmer.handleBarrier(execution.getContext(), command.getBarrier());
       }
+      case RECORD_LIMIT -> sources.raiseRecordLimit(command.getRecordLimit());
       case IS_THROTTLED -> sources.setThrottled(command.getIsThrottled());
       case IS_CANCELLED -> cancelExecution(id.getJobId());
       case DEPLOYMENT, VISIBLE_POSITIONS, KIND_NOT_SET -> {}

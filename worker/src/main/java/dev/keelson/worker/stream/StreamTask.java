@@ -11,6 +11,7 @@ import dev.keelson.execution.stream.state.StoreSizes;
 import dev.keelson.protocol.control.Barrier;
 import dev.keelson.protocol.control.StreamTaskId;
 import dev.keelson.protocol.control.StreamTaskStatus;
+import dev.keelson.protocol.control.TaskIntake;
 import dev.keelson.protocol.control.TaskSnapshot;
 import dev.keelson.protocol.plan.JobSettings;
 import dev.keelson.protocol.plan.Stage;
@@ -49,6 +50,7 @@ final class StreamTask {
   private volatile @Nullable TaskInput runningInput;
 
   private volatile long barrierCheckpointId;
+  private volatile TaskIntake intake = TaskIntake.getDefaultInstance();
 
   // Only the caller of getStatus accesses these.
   private long statusTimeNanos = System.nanoTime();
@@ -95,6 +97,7 @@ final class StreamTask {
         StreamTaskStatus.newBuilder()
             .setTask(id)
             .setBarrierCheckpointId(barrierCheckpointId)
+            .setIntake(intake)
             .setCpuUtilization(
                 (double) Math.max(0, cpuNanos - statusCpuNanos)
                     / Math.max(1, nowNanos - statusTimeNanos));
@@ -146,6 +149,7 @@ final class StreamTask {
           input
               .processNext(fragment)
               .ifPresent(barrier -> takeSnapshot(barrier, input, scans, fragment, outputs));
+          updateIntake(input, fragment, outputs);
         }
       } finally {
         // A pending interrupt would make the connectors fail to close.
@@ -154,6 +158,16 @@ final class StreamTask {
     } catch (Throwable error) {
       listener.handleFailure(error);
     }
+  }
+
+  private void updateIntake(TaskInput input, StreamFragment fragment, TaskOutputs outputs) {
+    TaskIntake.Builder current =
+        TaskIntake.newBuilder()
+            .setCheckpointId(barrierCheckpointId)
+            .setRecordCount(input.getRecordCount())
+            .setWrittenRowCount(outputs.getSinkRowCount());
+    fragment.addMergedRows(current);
+    intake = current.build();
   }
 
   private TaskContext createContext(WorkerServices services) {
@@ -211,6 +225,7 @@ final class StreamTask {
         .addAllScanCopies(scans.listCopies());
 
     outputs.prepareCommits(snapshot);
+    snapshot.setMergedRowCount(Math.min(fragment.getFlushedKeyCount(), snapshot.getSinkRowCount()));
     input.addToSnapshot(snapshot);
     snapshot
         .getTimingBuilder()

@@ -14,6 +14,11 @@ interface TaskInput extends AutoCloseable {
   /** Records the input's position at the barrier that {@link #processNext} has just returned. */
   default void addToSnapshot(TaskSnapshot.Builder snapshot) {}
 
+  /** Returns the number of records that were read from a source since the last barrier. */
+  default long getRecordCount() {
+    return 0;
+  }
+
   /** Any thread may call it. */
   void addToStatus(StreamTaskStatus.Builder status);
 

@@ -74,6 +74,11 @@ final class TaskOutputs implements OperatorFactory, AutoCloseable {
     };
   }
 
+  /** Returns the number of rows that were written to sinks since the last barrier. */
+  long getSinkRowCount() {
+    return sinkRowCount;
+  }
+
   void forwardBarrier(Barrier barrier) {
     channels.forEach(channel -> channel.addBarrier(barrier));
   }

@@ -46,6 +46,10 @@ final class NetChanges {
     return changeCount;
   }
 
+  int getKeyCount() {
+    return keys.getGroupCount();
+  }
+
   int getLiveChangeCount() {
     return liveChangeCount;
   }

@@ -4,10 +4,13 @@ import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.MemoryReservation;
 import dev.keelson.columnar.RowBatch;
+import dev.keelson.columnar.RowHasher;
 import dev.keelson.execution.ColumnIndexes;
 import dev.keelson.execution.Operator;
 import dev.keelson.execution.OperatorContext;
 import dev.keelson.execution.OperatorSpecification;
+import dev.keelson.execution.hash.DistinctCounter;
+import dev.keelson.execution.memory.BatchSizes;
 import dev.keelson.execution.memory.PartitionedSpill;
 import dev.keelson.execution.stream.body.BodyFragment;
 import dev.keelson.protocol.plan.PlanNode;
@@ -20,6 +23,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class UpsertOperator implements Operator {
   private static final long MAX_BUFFER_BYTES = 256 << 20;
+
+  /** Bounds the disk space, and the time that the barrier needs to reduce the spilled changes. */
+  private static final long MAX_OVERFLOW_BYTES = 512 << 20;
+
   private static final int MIN_COMPACTED_CHANGE_COUNT = 1 << 15;
 
   /** A key has two changes, plus those that have overtaken their opposites in other channels. */
@@ -35,6 +42,7 @@ public final class UpsertOperator implements Operator {
   private final MemoryReservation reservation;
   private final BatchConsumer output;
   private Reduction reduction;
+  private long flushedKeyCount;
 
   /**
    * {@code generalOperator} evaluates the body of the node. It hashes whole rows, so it also
@@ -62,8 +70,26 @@ public final class UpsertOperator implements Operator {
     reduction.addBatch(batch);
   }
 
+  /** Returns about how many keys have changed since the last barrier. */
+  public long estimateKeyCount() {
+    return reduction.overflow == null
+        ? reduction.changes.getKeyCount()
+        : Math.round(reduction.overflowKeys.estimateCount());
+  }
+
+  /** Returns the last {@link #estimateKeyCount} before the last barrier. */
+  public long getFlushedKeyCount() {
+    return flushedKeyCount;
+  }
+
+  /** Returns whether the job should stop adding input to this checkpoint. */
+  public boolean isFull() {
+    return reduction.overflowBytes >= MAX_OVERFLOW_BYTES;
+  }
+
   @Override
   public void flushOutput() {
+    flushedKeyCount = estimateKeyCount();
     reduction.emitUpserts();
     reduction.close();
     reduction = new Reduction(0);
@@ -85,6 +111,9 @@ public final class UpsertOperator implements Operator {
 
     /** Once present, it receives all changes instead of {@link #changes}. */
     private @Nullable BatchConsumer overflow;
+
+    private final DistinctCounter overflowKeys = new DistinctCounter();
+    private long overflowBytes;
 
     Reduction(int spillLevel) {
       this.spillLevel = spillLevel;
@@ -126,9 +155,15 @@ public final class UpsertOperator implements Operator {
     }
 
     private void redirectChanges(BatchConsumer consumer) {
-      overflow = consumer;
+      BatchConsumer countingConsumer =
+          rows -> {
+            overflowKeys.addHashes(RowHasher.hashRows(rows, keyColumns), rows.getRowCount());
+            overflowBytes += BatchSizes.computeCopyBytes(rows);
+            consumer.addBatch(rows);
+          };
+      overflow = spillLevel == 0 ? countingConsumer : consumer;
       reservation.resize(0);
-      takeChanges().emitChanges(consumer);
+      takeChanges().emitChanges(overflow);
     }
 
     void emitUpserts() {
