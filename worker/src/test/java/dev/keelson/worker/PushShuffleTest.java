@@ -92,7 +92,8 @@ class PushShuffleTest {
       int count = storedCount >> random.nextInt(Integer.numberOfTrailingZeros(storedCount) + 2);
       int width = Math.max(1, count);
       for (int start = partitionStart * width; start < partitionEnd * width; ) {
-        int end = random.nextInt(start, (start / width + 1) * width) + 1;
+        int end =
+            random.nextInt(start, count == 0 ? partitionEnd : (start / width + 1) * width) + 1;
         assertReadsRange(workers, random.nextInt(3), job, count, start, end, owners);
         start = end;
       }

@@ -7,6 +7,7 @@ import dev.keelson.protocol.plan.SubPartitioning;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** An exchange-read node whose tasks can read the runs of a {@link PushedExchange}. */
@@ -25,7 +26,7 @@ final class PushedInput {
   final PushedExchange exchange;
   // 0 if the tasks read whole partitions.
   final int subPartitionCount;
-  // The tasks that read all maps of one partition.
+  // The tasks that read all maps of a partition.
   final ListMultimap<Integer, ScheduledTask> tasksByPartition =
       MultimapBuilder.treeKeys().arrayListValues().build();
   // Only for the partitions whose tasks need an attempt and have no usable runs.
@@ -44,7 +45,8 @@ final class PushedInput {
     for (ScheduledTask task : stage.tasks) {
       for (ExchangeSlice slice : task.getDefinition().getSlicesList()) {
         if (slice.getNodeIndex() == nodeIndex && canReadRuns(slice)) {
-          tasksByPartition.put(getPartition(slice), task);
+          IntStream.range(getPartition(slice), getEndPartition(slice))
+              .forEach(partition -> tasksByPartition.put(partition, task));
         }
       }
     }
@@ -52,13 +54,18 @@ final class PushedInput {
 
   /** Runs merge all maps, so the tasks that divide the maps of a hot partition cannot use them. */
   boolean canReadRuns(ExchangeSlice slice) {
-    return hasWrittenKeys
-        && stage.inputs.isShuffle(slice)
-        && slice.getPartitionEnd() - slice.getPartitionStart() <= Math.max(1, subPartitionCount);
+    return hasWrittenKeys && stage.inputs.isShuffle(slice);
   }
 
+  /** Returns the first partition of {@code slice}, which determines its route. */
   int getPartition(ExchangeSlice slice) {
     return slice.getPartitionStart() / Math.max(1, subPartitionCount);
+  }
+
+  private int getEndPartition(ExchangeSlice slice) {
+    return Math.min(
+        exchange.write.getPartitionCount(),
+        Math.ceilDiv(slice.getPartitionEnd(), Math.max(1, subPartitionCount)));
   }
 
   boolean isFineEnough(Ownership ownership) {
@@ -88,5 +95,14 @@ final class PushedInput {
       }
     }
     return null;
+  }
+
+  /** Returns null also for the few slices that have partitions of several owners. */
+  @Nullable Ownership findUsableOwnership(ExchangeSlice slice) {
+    Ownership ownership = findUsableOwnership(getPartition(slice));
+    return ownership != null
+            && ownership.partitions.nextClearBit(getPartition(slice)) >= getEndPartition(slice)
+        ? ownership
+        : null;
   }
 }

@@ -47,12 +47,13 @@ final class PushedInputs {
   /** Returns the owners from which {@code task} can read {@code slice} now, if any. */
   @Nullable Ownership findOwnership(ScheduledTask task, ExchangeSlice slice) {
     PushedInput input = findInput(task, slice);
-    return input == null ? null : input.findUsableOwnership(input.getPartition(slice));
+    return input == null ? null : input.findUsableOwnership(slice);
   }
 
+  /** Returns the route that applies if {@link #findOwnership} finds nothing. */
   private Route getRoute(ScheduledTask task, ExchangeSlice slice) {
     PushedInput input = findInput(task, slice);
-    return input == null
+    return input == null || input.findUsableOwnership(input.getPartition(slice)) != null
         ? Route.SOURCES
         : input.routesByPartition.getOrDefault(input.getPartition(slice), Route.SOURCES);
   }
@@ -71,9 +72,7 @@ final class PushedInputs {
   boolean awaitsOwners(ScheduledTask task) {
     return !inputsByNodeIndex.isEmpty()
         && task.getDefinition().getSlicesList().stream()
-            .anyMatch(
-                slice ->
-                    getRoute(task, slice) != Route.SOURCES && findOwnership(task, slice) == null);
+            .anyMatch(slice -> getRoute(task, slice) != Route.SOURCES);
   }
 
   /** Returns a usable worker with runs that {@code task} reads, if any. */

@@ -44,6 +44,8 @@ final class JobShape {
   int restartStageId;
   // Whether an exchange that is read in ranges has its reader's partition count and a hash column.
   boolean hasHashedRanges;
+  // The consecutive partitions that a task reads of a shuffle without ranges.
+  int partitionsPerTask = 1;
 
   /** Returns the id of the new stage, whose tasks each take {@code taskMillis}. */
   int addStage(int taskCount, long taskMillis, long outputBytes, Input... inputs) {
@@ -229,12 +231,13 @@ final class JobShape {
       Input input = shape.inputs().get(nodeIndex);
       int mapCount = stages.get(input.stageId()).taskCount();
       boolean isForward = input.edge() == Edge.FORWARD;
-      int partition = input.edge() == Edge.RANGES ? taskIndex : taskIndex % 2_000;
+      int width = input.edge() == Edge.SHUFFLE ? partitionsPerTask : 1;
+      int partition = input.edge() == Edge.RANGES ? taskIndex : taskIndex * width % 2_000;
       if (input.edge() != Edge.BROADCAST) {
         task.addSlicesBuilder()
             .setNodeIndex(nodeIndex)
             .setPartitionStart(partition)
-            .setPartitionEnd(partition + 1)
+            .setPartitionEnd(partition + width)
             .setMapStart(isForward ? taskIndex % mapCount : 0)
             .setMapEnd(isForward ? taskIndex % mapCount + 1 : mapCount);
       }

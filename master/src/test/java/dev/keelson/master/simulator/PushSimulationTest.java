@@ -51,6 +51,19 @@ class PushSimulationTest {
   }
 
   @Test
+  void readsTheSourcesOnlyForTasksWithPartitionsOfSeveralOwners() {
+    JobShape shape = new JobShape();
+    shape.partitionsPerTask = 8;
+    int scans = shape.addStage(400, TASK_MILLIS, 100_000_000);
+    shape.addStage(250, TASK_MILLIS, 0, JobShape.shuffle(scans));
+
+    cluster.waitForSuccess(cluster.submitJob(shape, OPTIONS));
+
+    assertThat(metrics.localRunReadCount + metrics.remoteRunReadCount)
+        .isBetween(250 - WORKER_COUNT, 249);
+  }
+
+  @Test
   void movesTheRangesOfASlowOwner() {
     SimulatedJob job = submitJob();
     cluster.waitForProgress(job, 0.2);
@@ -166,6 +179,7 @@ class PushSimulationTest {
       if (round % 20 == 0) {
         JobShape shape = JobShape.createRandom(random, 300, JobShape.Edge.RANGES);
         shape.hasHashedRanges = true;
+        shape.partitionsPerTask = 1 << random.nextInt(3);
         jobs.add(
             small.submitJob(
                 shape, random.nextBoolean() ? OPTIONS : Map.of("batch.shuffle.strategy", "push")));

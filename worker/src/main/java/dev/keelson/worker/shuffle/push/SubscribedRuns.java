@@ -6,6 +6,7 @@ import dev.keelson.protocol.shuffle.SliceRead;
 import dev.keelson.worker.shuffle.RetainedData;
 import dev.keelson.worker.shuffle.SliceData;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -66,27 +67,34 @@ final class SubscribedRuns {
    */
   @Nullable RetainedData readRuns(SliceRead read) {
     int readCount = Math.max(1, read.getSubPartitioning().getSubPartitionCount());
-    int partition = read.getPartitionStart() / readCount;
-    PartitionRuns runs = runsByPartition.get(partition);
-    if (runs == null
-        || !canAnswer(read)
-        || read.getPartitionEnd() > (partition + 1L) * readCount
-        || !runs.tryRetain()) {
+    int firstPartition = read.getPartitionStart() / readCount;
+    int endPartition = Math.ceilDiv(read.getPartitionEnd(), readCount);
+    if (!canAnswer(read)) {
       return null;
     }
+    List<PartitionRuns> retainedRuns = new ArrayList<>();
+    Runnable releaseAction = () -> retainedRuns.forEach(PartitionRuns::releaseRuns);
+    for (int partition = firstPartition; partition < endPartition; partition++) {
+      PartitionRuns runs = runsByPartition.get(partition);
+      if (runs == null || !runs.tryRetain()) {
+        releaseAction.run();
+        return null;
+      }
+      retainedRuns.add(runs);
+    }
     // Both counts are powers of two, so a coarser sub-partition consists of consecutive runs.
-    int width = runs.getSubPartitionCount() / readCount;
+    int width = subscription.getSubPartitioning().getSubPartitionCount() / readCount;
     SliceData data = new SliceData();
     for (int index = read.getPartitionStart(); index < read.getPartitionEnd(); index++) {
       int start = index % readCount * width;
-      runs.appendRuns(start, start + width, data);
+      retainedRuns.get(index / readCount - firstPartition).appendRuns(start, start + width, data);
       if (read.getIsDivided()) {
         data.finishPartition();
       }
     }
     int[] maps = IntStream.range(subscription.getMapStart(), subscription.getMapEnd()).toArray();
     data.finishGroup(maps, 0, maps.length);
-    return new RetainedData(data, runs::releaseRuns);
+    return new RetainedData(data, releaseAction);
   }
 
   /** Returns all rows that {@code other} needs of {@code partition}, or null. */
