@@ -10,15 +10,7 @@ final class FieldStatistics {
   /** The values of a wider field with the largest unit could span more than 63 bits. */
   private static final int MAX_STABLE_WIDTH = 42;
 
-  /**
-   * After this many runs in one field, only one run in {@link #MEASURED_RUN_INTERVAL} is measured.
-   */
-  private static final int MIN_STABLE_RUN_COUNT = 4;
-
-  private static final int MEASURED_RUN_INTERVAL = 8;
-
   private int stableBatchCount;
-  private long stableRunCount;
   // Whether `field` has values of this run that `min` and `max` do not include.
   private boolean hasUnmeasuredValues;
   private final long[] batchRange = new long[2];
@@ -58,12 +50,9 @@ final class FieldStatistics {
 
   /** Returns a field in which the next batch is worth packing without measuring it, or null. */
   @Nullable PackedField findStableField(boolean hasNulls) {
-    boolean isStable =
-        (hasValues && stableBatchCount >= MIN_STABLE_BATCH_COUNT)
-            || (stableRunCount >= MIN_STABLE_RUN_COUNT
-                && stableRunCount % MEASURED_RUN_INTERVAL != 0);
     return field != null
-            && isStable
+            && hasValues
+            && stableBatchCount >= MIN_STABLE_BATCH_COUNT
             && (field.isNullable() || !hasNulls)
             && field.width() > 0
             && field.width() <= MAX_STABLE_WIDTH
@@ -111,19 +100,14 @@ final class FieldStatistics {
       }
       field = createNarrowestField(hasNulls);
       stableBatchCount = 0;
-      stableRunCount = 0;
     }
     return field;
   }
 
   /** Removes all values. The next run starts with this run's field, unless that was too wide. */
   void startRun(boolean hadNulls) {
-    stableRunCount++;
-    if (field != null
-        && (hasValues || !hasUnmeasuredValues)
-        && field.width() > createNarrowestField(hadNulls).width()) {
+    if (field != null && field.width() > createNarrowestField(hadNulls).width()) {
       field = null;
-      stableRunCount = 0;
     }
     hasValues = false;
     hasUnmeasuredValues = false;
