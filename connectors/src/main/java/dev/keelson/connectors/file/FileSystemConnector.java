@@ -1,5 +1,6 @@
 package dev.keelson.connectors.file;
 
+import dev.keelson.formats.parquet.PlainFileCheck;
 import com.google.common.collect.Lists;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
@@ -80,6 +81,7 @@ public final class FileSystemConnector implements Connector {
     return List.of(
         "scan.on-data-loss",
         UncommittedFile.OPTION,
+        PlainFileCheck.ICEBERG_OPTION,
         "source.on-repeated-text",
         "source.deleted-file-retention",
         "csv.date-order",
@@ -90,7 +92,7 @@ public final class FileSystemConnector implements Connector {
   @Override
   public boolean affectsStreamRows(String key, String value) {
     return !key.matches(
-        "(sink|parquet)\\..*|source\\.(monitor-interval|deleted-file-retention)|compression|scan\\.on-missing-files");
+        "(sink|parquet)\\..*|source\\.(monitor-interval|deleted-file-retention)|compression|scan\\.on-(missing|iceberg)-files");
   }
 
   /** PARTITIONED BY decides only about the directories in the table's own path. */
@@ -266,12 +268,7 @@ public final class FileSystemConnector implements Connector {
                   : TableLayout.createLayout(table).getStoredColumns());
       case "json" ->
           new JsonLinesFormat(store, options, TypeCodec.decodeFields(table.getColumnsList()));
-      default -> {
-        ParquetFormat format = ParquetFormat.createFormat(store, options);
-        yield table.getColumnsCount() == 0
-            ? format
-            : format.withDeclaredColumns(TypeCodec.decodeFields(table.getColumnsList()));
-      }
+      default -> ParquetFormat.createFormat(store, options).withFileCheck(new PlainFileCheck(options, TypeCodec.decodeFields(table.getColumnsList())));
     };
   }
 }

@@ -1,5 +1,8 @@
 package dev.keelson.connectors.file;
 
+import java.sql.Statement;
+import java.sql.DriverManager;
+import java.sql.Connection;
 import static dev.keelson.connectors.TestTables.assertFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -102,6 +105,34 @@ class ParquetSchemaTest {
         ErrorCode.SCHEMA_MISMATCH,
         () -> new TestTables(directory).readRows(table),
         expectedFragment);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '~',
+      value = {
+        "true | a | KV_METADATA {'iceberg.schema': '{}'}",
+        "true | 00000-0-8d5b2c1e-7f3a-4e9b-a1c2-3d4e5f607182 | FIELD_IDS 'auto'",
+        "true | 20270110_120000_00001_ab3de-8d5b2c1e-7f3a-4e9b-a1c2-3d4e5f607182 | FIELD_IDS 'auto'",
+        "false | 00000-0-8d5b2c1e-7f3a-4e9b-a1c2-3d4e5f607182 | FORMAT parquet",
+        "false | a | FIELD_IDS 'auto'"
+      })
+  void refusesDirectoryWithDataFileOfIcebergTable(boolean isIcebergFile, String name, String copyOptions) throws SQLException {
+    Path file = directory.resolve(name + ".parquet");
+    try (Connection connection = DriverManager.getConnection("jdbc:duckdb:");
+        Statement statement = connection.createStatement()) {
+      statement.execute("COPY (SELECT 1 AS id) TO '%s' (%s)".formatted(file, copyOptions));
+    }
+    TestTables tables = new TestTables(directory);
+
+    if (isIcebergFile) {
+      assertFailure(ErrorCode.INVALID_OPTION, this::readText, "Iceberg");
+    } else {
+      assertThat(readText()).isEqualTo("[[1]]");
+    }
+    assertThat(tables.readRows(TestTables.defineFiles(List.of(), file, "parquet"))).hasSize(1);
+    assertThat(tables.readRows(TestTables.defineFiles(List.of(), directory, "parquet", "scan.on-iceberg-files", "read"))).hasSize(1);
   }
 
   @Test

@@ -45,8 +45,8 @@ public final class ParquetFormat implements FileFormat {
   private final CompressionCodec codec;
   private final ParquetWriteOptions writeOptions;
 
-  /** Is present if a user has declared the columns, so that their names may not be the files'. */
-  private final Optional<DeclaredFields> declaredColumns;
+  /** Is absent for the files of a table with a log. */
+  private final Optional<PlainFileCheck> fileCheck;
 
   private final Optional<FieldIdResolver> fieldIds;
 
@@ -54,10 +54,10 @@ public final class ParquetFormat implements FileFormat {
       ObjectStore store,
       CompressionCodec codec,
       ParquetWriteOptions writeOptions,
-      Optional<DeclaredFields> declaredColumns,
+      Optional<PlainFileCheck> fileCheck,
       Optional<FieldIdResolver> fieldIds) {
     this.fieldIds = fieldIds;
-    this.declaredColumns = declaredColumns;
+    this.fileCheck = fileCheck;
     this.store = store;
     this.codec = codec;
     this.writeOptions = writeOptions;
@@ -75,19 +75,17 @@ public final class ParquetFormat implements FileFormat {
   }
 
   public ParquetFormat withWriteOptions(ParquetWriteOptions options) {
-    return new ParquetFormat(store, codec, options, declaredColumns, fieldIds);
+    return new ParquetFormat(store, codec, options, fileCheck, fieldIds);
   }
 
-  /** Refuses files that have one of {@code columns} only under a similar name or in an envelope. */
-  public ParquetFormat withDeclaredColumns(List<Field> columns) {
-    return new ParquetFormat(
-        store, codec, writeOptions, Optional.of(new DeclaredFields(columns)), fieldIds);
+  public ParquetFormat withFileCheck(PlainFileCheck check) {
+    return new ParquetFormat(store, codec, writeOptions, Optional.of(check), fieldIds);
   }
 
   @Override
   public ParquetFormat withFieldIds(FieldIdMapping mapping) {
     return new ParquetFormat(
-        store, codec, writeOptions, declaredColumns, Optional.of(new FieldIdResolver(mapping)));
+        store, codec, writeOptions, fileCheck, Optional.of(new FieldIdResolver(mapping)));
   }
 
   @Override
@@ -175,7 +173,7 @@ public final class ParquetFormat implements FileFormat {
   @Override
   public List<FileRange> listRanges(ObjectMetadata file, List<Field> columns, RangeFilter filter) {
     ParquetFooter footer = readFooter(file);
-    columns.forEach(column -> validateColumn(footer, column));
+    validateFile(footer, columns);
     List<FileRange> ranges = new ArrayList<>();
     for (int index = 0; index < footer.rowGroups().size(); index++) {
       int rowGroupIndex = index;
@@ -209,7 +207,7 @@ public final class ParquetFormat implements FileFormat {
         store,
         reads,
         this::readFooter,
-        entry -> entry.columns().forEach(column -> validateColumn(entry.footer(), column)),
+        entry -> validateFile(entry.footer(), entry.columns()),
         memory);
   }
 
@@ -270,6 +268,11 @@ public final class ParquetFormat implements FileFormat {
     return fieldIds.isEmpty() ? footer : fieldIds.get().renameFields(footer);
   }
 
+  private void validateFile(ParquetFooter footer, List<Field> columns) {
+    columns.forEach(column -> validateColumn(footer, column));
+    fileCheck.ifPresent(check -> check.checkFile(footer, columns));
+  }
+
   private void validateColumn(ParquetFooter footer, Field column) {
     try {
       Optional<SchemaNode> node = footer.root().findChild(column.name());
@@ -278,26 +281,8 @@ public final class ParquetFormat implements FileFormat {
           LeafType.resolveLeaf(footer, leaf);
         }
       }
-      if (declaredColumns.isPresent() && !node.map(SchemaNode::isLeaf).orElse(false)) {
-        checkMissingFields(declaredColumns.get(), column, footer.root().listStoredFields());
-      }
     } catch (KeelsonException e) {
       throw ParquetFooter.addLocation(footer.file(), "column " + column.name(), e);
-    }
-  }
-
-  private static void checkMissingFields(
-      DeclaredFields declared, Field column, List<StoredField> storedFields) {
-    Optional<String> error =
-        declared
-            .findSimilarName(List.of(column), storedFields)
-            .or(
-                () ->
-                    declared
-                        .findEnvelope(List.of(column), storedFields)
-                        .map(DeclaredFields.Envelope::describeError));
-    if (error.isPresent()) {
-      throw new KeelsonException(ErrorCode.SCHEMA_MISMATCH, error.get());
     }
   }
 }

@@ -28,7 +28,8 @@ record WriterTraits(
     boolean hasValidByteStatistics,
     boolean hasLegacyDates,
     boolean hasLegacyInt96,
-    Optional<TimeZone> timeZone) {
+    Optional<TimeZone> timeZone,
+    boolean hasIcebergSchema) {
   private static final String SPARK_PREFIX = "org.apache.spark.";
   private static final Pattern INVALID_BYTE_STATISTICS_WRITER =
       Pattern.compile("parquet-cpp(-arrow)? version [0-6]\\.|parquet-rs version (\\d|1[0-3])\\.");
@@ -59,7 +60,8 @@ record WriterTraits(
             || sparkVersion.startsWith("3.0.")
             || properties.containsKey(SPARK_PREFIX + "legacyINT96"),
         Optional.ofNullable(properties.get(SPARK_PREFIX + "timeZone"))
-            .flatMap(WriterTraits::parseZone));
+            .flatMap(WriterTraits::parseZone),
+properties.containsKey("iceberg.schema"));
   }
 
   private static Optional<TimeZone> parseZone(String name) {
