@@ -167,7 +167,7 @@ class WebUiTest {
                 .withOptions(Map.of("input", input.toString())));
     assertThat(client.waitForJob(jobId, _ -> {}).state()).isEqualTo(JobState.FAILED);
 
-    browser.signIn(cluster.getLeaderId(), browser.readViewerToken());
+    browser.signIn(cluster.getLeaderId(), browser.readSubmitterToken());
     browser.waitForText(MARKUP);
     browser.openJob(jobId);
     browser.waitForText("INVALID_CAST");

@@ -71,9 +71,14 @@ public record Caller(Role role, UserIdentity user) {
     return Users.isRestricted(user);
   }
 
+  /** Returns whether the caller may read the messages and results of every job. */
+  boolean controlsAllJobs() {
+    return !isRestricted() && role.compareTo(Role.VIEWER) > 0;
+  }
+
   /** Returns whether the caller may read the messages and results of that user's jobs. */
   public boolean controlsJobsOf(String ownerName) {
-    return !isRestricted() || user.getName().equals(ownerName);
+    return controlsAllJobs() || (isRestricted() && user.getName().equals(ownerName));
   }
 
   /** Throws unless the caller may read the result of a job of {@code ownerName}, and change it. */

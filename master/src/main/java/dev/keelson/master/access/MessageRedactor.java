@@ -13,7 +13,7 @@ import java.util.regex.Pattern;
  */
 public record MessageRedactor(Caller caller) {
   private static final String PLACEHOLDER =
-      "(only the job's user and operators can read this message)";
+      "(only the job's user, operators and the submitter token can read this message)";
 
   /** The reason can be the error of any job, and appears in the status and log of the others. */
   private static final Pattern EXCLUSION_REASON = Pattern.compile("(?s)(?<= is excluded): .*");
@@ -24,7 +24,7 @@ public record MessageRedactor(Caller caller) {
   }
 
   public String redactWorkerMessage(String message) {
-    return caller.isRestricted() ? EXCLUSION_REASON.matcher(message).replaceFirst("") : message;
+    return caller.controlsAllJobs() ? message : EXCLUSION_REASON.matcher(message).replaceFirst("");
   }
 
   public JobStatus redactStatus(JobStatus job) {
