@@ -230,6 +230,7 @@ final class StreamFaultTest extends ServiceClusterFixture {
         table
             + """
             SET 'stream.snapshot-tables' = 'lanes';
+            SET 'stream.snapshot-tables.on-change' = 'fail-on-drop';
             INSERT INTO totals SELECT p, g, SUM(n), SUM(total), SUM(d)
             FROM (%s) t(p, g, n, total, d) JOIN lanes ON p = lane GROUP BY p, g"""
                 .formatted(PrefixCheckedStream.TOTALS_QUERY.formatted("events"));

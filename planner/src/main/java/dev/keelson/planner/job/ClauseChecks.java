@@ -112,7 +112,7 @@ record ClauseChecks(ScriptAnalysis analysis, LogicalPlan plan) {
           && !snapshotNames.contains(name.getTableName().simpleName())) {
         throw name.createError(
             ErrorCode.UNSUPPORTED,
-            ("A stream job reads the bounded table %s once, at submission, and never sees a later change. "
+            ("A stream job reads the bounded table %s once, at submission, and by default fails once it has changed. "
                     + "If that is intended, list the table in SET '%s' = '%1$s'")
                 .formatted(name.value(), StreamOptions.SNAPSHOT_TABLES));
       }

@@ -58,7 +58,7 @@ final class BoundedJoinModelTest {
     Set<Long> pinnedKeys = Set.of();
     List<List<Object>> expectedRows = new ArrayList<>();
     int failureCount = 0;
-    JobPlan plan = planJob(clauses, "fail");
+    JobPlan plan = planJob(clauses, "fail-on-drop");
     try (LocalStreamRunner runner = new LocalStreamRunner(plan, directory, random)) {
       for (long id = 0; id < (fillerCount > 0 ? 10 : 60); id++) {
         long changedKey = random.nextLong(8);
@@ -77,7 +77,7 @@ final class BoundedJoinModelTest {
               .hasMessageContaining("no match in the tables [rates]");
           failureCount++;
           pinnedKeys = Set.copyOf(keys);
-          plan = planJob(clauses, "fail");
+          plan = planJob(clauses, "fail-on-drop");
           runner.restart(plan);
           addEvent(runner, id, key);
         }
@@ -103,7 +103,7 @@ final class BoundedJoinModelTest {
   void failsOnlyIfAnOutdatedValueOfAMatchDropsAnEvent(String clauses) throws IOException {
     writeRates(Set.of(100L), 0);
     try (LocalStreamRunner runner =
-        new LocalStreamRunner(planJob(clauses, "fail"), directory, new Random(1))) {
+        new LocalStreamRunner(planJob(clauses, "fail-on-drop"), directory, new Random(1))) {
       addEvent(runner, 1, 100);
       runner.takeCheckpoint();
       Files.writeString(
@@ -114,7 +114,7 @@ final class BoundedJoinModelTest {
 
       assertThatThrownBy(runner::takeCheckpoint)
           .hasMessageContaining("[rates], which have changed");
-      runner.restart(planJob(clauses, "fail"));
+      runner.restart(planJob(clauses, "fail-on-drop"));
       addEvent(runner, 1, 100);
       runner.takeCheckpoint();
       assertThat(runner.getCommittedRows(0)).containsExactly(List.of(0L), List.of(1L));
@@ -146,20 +146,59 @@ final class BoundedJoinModelTest {
         "INSERT INTO totals SELECT id, %s FROM events JOIN rates USING (k) %s"
             .formatted(clauses.matches("GROUP BY.*|.*GROUP BY id") ? "SUM(rate)" : "rate", clauses);
     try (LocalStreamRunner runner =
-        new LocalStreamRunner(planStatement(statement, "fail"), directory, new Random(1))) {
+        new LocalStreamRunner(planStatement(statement, "fail-on-drop"), directory, new Random(1))) {
       Files.delete(directory.resolve("rates/1.json"));
       Files.write(directory.resolve("rates/2.json"), List.of(formatRate(1, 0), formatRate(100, 2)));
       runner.takeCheckpoint();
       addEvent(runner, 1, 100);
       if (usesRate) {
         assertThatThrownBy(runner::takeCheckpoint).hasMessageContaining("which have changed");
-        runner.restart(planStatement(statement, "fail"));
+        runner.restart(planStatement(statement, "fail-on-drop"));
         addEvent(runner, 1, 100);
       }
       runner.takeCheckpoint();
 
       assertThat(runner.getCommittedRows(0)).containsExactly(List.of(1L, usesRate ? 2L : 1L));
     }
+  }
+
+  /** The model prices each event with the table's rows at the time of its arrival. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT rate FROM events JOIN rates USING (k)",
+        "SELECT rate FROM events LEFT JOIN rates USING (k)",
+        "SELECT (SELECT MAX(rate) FROM rates WHERE rates.k = events.k) FROM events"
+      })
+  void noEventGetsAnOutdatedValue(String query) throws IOException {
+    Random random = new Random(query.length());
+    String statement = "INSERT INTO sink " + query;
+    writeRates(Set.of(100L), 0);
+    List<List<Object>> expectedRows = new ArrayList<>();
+    JobPlan plan = planStatement(statement, "fail");
+    try (LocalStreamRunner runner = new LocalStreamRunner(plan, directory, random)) {
+      for (long id = 0; id < 20; id++) {
+        Path file = directory.resolve("rates/%d.json".formatted(fileIndex));
+        boolean changesRate = random.nextInt(3) == 0;
+        if (changesRate) {
+          writeRates(Set.of(100L), 0);
+        } else {
+          // The query does not read the names.
+          Files.writeString(file, Files.readString(file).replace("name\":\"", "name\":\"x"));
+        }
+        runner.takeCheckpoint();
+        addEvent(runner, id, 100);
+        if (changesRate) {
+          assertThatThrownBy(runner::takeCheckpoint).hasMessageContaining("[rates], which have changed");
+          runner.restart(planStatement(statement, "fail"));
+          addEvent(runner, id, 100);
+        }
+        runner.takeCheckpoint();
+        expectedRows.add(List.of((long) fileIndex));
+        assertThat(runner.getCommittedRows(0)).isEqualTo(expectedRows);
+      }
+    }
+    assertThat(fileIndex).isGreaterThan(2);
   }
 
   @Test

@@ -65,6 +65,8 @@ public final class StreamOptions {
   /** What a job does where a change of a bounded table can affect its result. */
   public enum TableChangePolicy {
     FAIL,
+    /** Joins outdated values, but fails where they may drop a row. */
+    FAIL_ON_DROP,
     IGNORE
   }
 

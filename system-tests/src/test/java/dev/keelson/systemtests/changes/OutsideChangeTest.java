@@ -142,6 +142,9 @@ final class OutsideChangeTest {
     setRate(store, 1, 700);
     jobId = submitJob(script, jobId, Map.of());
     writeEvents(1);
+    assertFailure(jobId, "is joined with");
+    waitForBills("1:10");
+    jobId = submitJob(script, jobId, Map.of("stream.snapshot-tables.on-change", "fail-on-drop"));
     waitForBills("1:20");
 
     stopJob(jobId);

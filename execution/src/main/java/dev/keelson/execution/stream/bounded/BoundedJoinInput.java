@@ -1,5 +1,7 @@
 package dev.keelson.execution.stream.bounded;
 
+import java.util.BitSet;
+import java.util.ArrayList;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.RowBatch;
@@ -23,8 +25,8 @@ import java.util.stream.LongStream;
 
 /**
  * Receives the bounded input of a stream's join, and detects where a change of its tables would
- * give a wrong result: at a resume, for a row without a match, and for a row that a condition on
- * the joined columns drops.
+ * give a wrong result: at a resume, for a row without a match, for a row that a condition on
+ * the joined columns drops, and for a row that gets their values.
  */
 public final class BoundedJoinInput implements Operator {
   private final BoundedRelation relation;
@@ -62,8 +64,13 @@ public final class BoundedJoinInput implements Operator {
     settings = plan.getSettings();
     Fragment fragment = plan.getStages(stageId).getFragment();
     relation = new BoundedRelation(fragment, fragment.getNodes(joinIndex).getInputNodes(1));
-    conditions =
-        DecidingColumns.listUses(plan, stageId, joinIndex).stream().map(Condition::new).toList();
+    List<DecidingColumns.Use> uses = new ArrayList<>(DecidingColumns.listUses(plan, stageId, joinIndex));
+    if (settings.getVerifiesJoinedValues()) {
+      BitSet columns = new BitSet();
+      columns.set(0, fragment.getNodes(fragment.getNodes(joinIndex).getInputNodes(1)).getOutputTypesCount());
+      uses.add(new DecidingColumns.Use(joinIndex, false, columns));
+    }
+    conditions = uses.stream().map(Condition::new).toList();
   }
 
   @Override
@@ -122,7 +129,7 @@ public final class BoundedJoinInput implements Operator {
   }
 
   /**
-   * Throws if a row since the last call had no match or was dropped, and the current tables might
+   * Throws if a row since the last call had no match, was dropped or got their values, and the current tables might
    * give it another result. They are read after that row, so they have every change that preceded
    * it.
    *
@@ -191,7 +198,9 @@ public final class BoundedJoinInput implements Operator {
   }
 
   private String describeProblem(String problem) {
-    return "A row may be filtered out by, or has no match in the tables %s, %s. To keep using the rows that the job has read, set '%s' = 'ignore'"
-        .formatted(relation.listTableNames(), problem, StreamOptions.ON_TABLE_CHANGE);
+    boolean verifiesValues = settings.getVerifiesJoinedValues();
+    return "A row %smay be filtered out by, or has no match in the tables %s, %s. To keep using the rows that the job has read, set '%s' = %s'ignore'"
+        .formatted(verifiesValues ? "is joined with, " : "", relation.listTableNames(), problem, StreamOptions.ON_TABLE_CHANGE,
+            verifiesValues ? "'fail-on-drop', which still fails at a dropped row, or " : "");
   }
 }
