@@ -42,6 +42,11 @@ public interface FileFormat {
     throw new UnsupportedOperationException("Only Parquet files have field ids");
   }
 
+  /** Returns whether {@code file} is text of only whitespace, and so has not even a header. */
+  default boolean isBlank(ObjectMetadata file) {
+    return false;
+  }
+
   /** Returns the independently readable parts of {@code file} that may match {@code filter}. */
   List<FileRange> listRanges(ObjectMetadata file, List<Field> columns, RangeFilter filter);
 

@@ -103,6 +103,14 @@ public sealed interface TableSource {
       return Optional.empty();
     }
 
+    /**
+     * Returns the URI of an empty file that {@code conditions} select, or of the table's empty
+     * directory, unless the table is optional or its writer has marked the output as finished.
+     */
+    default Optional<String> findEmptyExport(List<Expression> conditions) {
+      return Optional.empty();
+    }
+
     /** Returns, after the splits are listed, what the user must know about the pinned version. */
     default List<String> listWarnings() {
       return List.of();

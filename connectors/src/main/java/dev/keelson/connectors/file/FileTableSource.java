@@ -115,6 +115,13 @@ public final class FileTableSource implements TableSource.Bounded {
         .findDelivery(() -> !ignoresMissingFiles && !hasFile(conditions, fileFilter));
   }
 
+  @Override
+  public Optional<String> findEmptyExport(List<Expression> conditions) {
+    return ignoresMissingFiles
+        ? Optional.empty()
+        : listing.get().findEmptyExport(new ConditionFilter(getColumns(), conditions));
+  }
+
   private boolean hasFile(
       List<Expression> conditions, Predicate<IntFunction<Optional<Column>>> fileFilter) {
     AtomicBoolean hasMatch = new AtomicBoolean();

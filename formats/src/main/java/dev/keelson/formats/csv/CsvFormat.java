@@ -163,6 +163,11 @@ public final class CsvFormat implements FileFormat {
   }
 
   @Override
+  public boolean isBlank(ObjectMetadata file) {
+    return files.isBlank(file);
+  }
+
+  @Override
   public List<FileRange> listRanges(ObjectMetadata file, List<Field> columns, RangeFilter filter) {
     return files.listRanges(file);
   }

@@ -125,6 +125,23 @@ public final class TextFiles {
     }
   }
 
+  /** Returns whether the text has nothing but a byte order mark and whitespace. */
+  public boolean isBlank(ObjectMetadata file) {
+    try (TextInput input = openFile(file, 0, file.length())) {
+      input.skipByteOrderMark();
+      for (; input.hasBytes(); input.setOffset(input.getLimit())) {
+        for (int offset = input.getOffset(); offset < input.getLimit(); offset++) {
+          if (!Character.isWhitespace(input.getBuffer()[offset])) {
+            return false;
+          }
+        }
+      }
+      return true;
+    } catch (KeelsonException e) {
+      throw addLocation(file, 0, e);
+    }
+  }
+
   /** Emits the rows that {@code recordParser} adds to {@code batch}, until it returns false. */
   public void readRecords(
       ObjectMetadata file,

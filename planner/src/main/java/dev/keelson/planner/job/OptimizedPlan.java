@@ -1,5 +1,6 @@
 package dev.keelson.planner.job;
 
+import dev.keelson.protocol.plan.SinkDefinition;
 import com.google.common.collect.ImmutableSetMultimap;
 import com.google.common.collect.SetMultimap;
 import dev.keelson.planner.analysis.ScriptAnalysis;
@@ -38,6 +39,11 @@ record OptimizedPlan(
     List<LogicalNode> fileAssertions) {
   /** Optimizes {@code plan} in place, and lists its splits. */
   static OptimizedPlan optimizePlan(ScriptAnalysis analysis, LogicalPlan plan) {
+    return optimizePlan(analysis, plan, List.of());
+  }
+
+  /** Also refuses an empty export that would remove rows of the {@code sinks} of a job. */
+  static OptimizedPlan optimizePlan(ScriptAnalysis analysis, LogicalPlan plan, List<SinkDefinition> sinks) {
     TableScans scans = analysis.getScans();
 
     new CallVersions(analysis.getScope().getRules()).markPlan(plan);
@@ -54,6 +60,7 @@ record OptimizedPlan(
             : ImmutableSetMultimap.of();
     Map<LogicalNode, List<PinnedSplit>> splits =
         SplitListing.listSplits(plan, scans, analysis.getRequest());
+    EmptyInputCheck.checkScans(plan, scans, sinks);
     List<FileSelection> fileSelections =
         BatchOptions.LOAD_KEY.getValue(analysis.getOptions().getValues()).isPresent()
             ? FileSelection.listSelections(plan, scans)

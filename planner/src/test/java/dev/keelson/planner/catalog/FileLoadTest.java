@@ -1,5 +1,6 @@
 package dev.keelson.planner.catalog;
 
+import java.util.zip.GZIPOutputStream;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -842,6 +843,54 @@ class FileLoadTest {
         .containsExactly(
             "t,file://%s/in/day=1/a.csv,true".formatted(directory),
             "t,file://%s/in/day=3/a.csv,true".formatted(directory));
+  }
+
+  /** A file has one row if its name starts with d, and only a line break if it starts with n. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      in/a.csv | a.csv | INSERT OVERWRITE rates SELECT n FROM t | refused
+      in | a.csv | INSERT OVERWRITE rates SELECT n FROM t | refused
+      in | n.csv | INSERT OVERWRITE rates SELECT n FROM t | refused
+      in | a.csv.gz | INSERT OVERWRITE rates SELECT n FROM t | refused
+      in | .keep | INSERT OVERWRITE rates SELECT n FROM t | refused
+      in/*.csv | a.csv d.csv | INSERT OVERWRITE rates SELECT n FROM t | refused
+      in | a.csv | CREATE OR REPLACE TABLE rates AS SELECT n FROM t | refused
+      in | a.csv | DELETE FROM rates WHERE n NOT IN (SELECT n FROM t) | refused
+      in | k=1/d.csv k=2/a.csv | INSERT OVERWRITE rates SELECT n FROM t WHERE k = 2 | refused
+      in | k=1/d.csv k=2/a.csv | INSERT OVERWRITE rates SELECT n FROM t WHERE k = 1 | 1
+      in | d.csv upload.ok 000001_0 | INSERT OVERWRITE rates SELECT n FROM t | 1
+      in | k=1/a.csv _SUCCESS | INSERT OVERWRITE rates SELECT n FROM t | 0
+      in/*.csv | a.csv _SUCCESS | INSERT OVERWRITE rates SELECT n FROM t | 0
+      in/a.csv | a.csv _SUCCESS | INSERT OVERWRITE rates SELECT n FROM t | 0
+      in | _SUCCESS | INSERT OVERWRITE rates SELECT n FROM t | 0
+      in | a.csv | INSERT INTO rates SELECT n FROM t | 10
+      """)
+  void refusesToRemoveRowsAfterFailedExport(String path, String names, String statement, String expectedSum) throws IOException {
+    for (String name : Splitter.on(' ').split(names)) {
+      writeFile("in/" + name, name.matches("(.*/)?d.*") ? "n\n1\n" : name.startsWith("n") ? "\n" : "");
+      if (name.endsWith(".gz")) {
+        new GZIPOutputStream(Files.newOutputStream(directory.resolve("in/" + name))).close();
+      }
+    }
+    LocalCatalog catalog = new LocalCatalog(directory);
+    catalog.runScript("CREATE SCHEMA s; CREATE TABLE s.rates AS SELECT 10 AS n");
+    String columns = statement.contains("WHERE k") ? "t (n INT, k INT) PARTITIONED BY (k)" : "t (n INT)";
+    String format = "'csv', 'csv.header' = 'true'";
+    String script = declareTable(columns, path, format) + statement.replace("rates", "s.rates");
+    String sumQuery = "SELECT COALESCE(SUM(n), 0) FROM s.rates";
+
+    if (expectedSum.equals("refused")) {
+      assertThatThrownBy(() -> catalog.runScript(script)).hasMessageContaining("failed export");
+      assertThat(catalog.runScript(sumQuery)).containsExactly("10");
+      catalog.runScript(script.replace(format, format + ", 'scan.on-missing-files' = 'ignore'"));
+      assertThat(catalog.runScript(sumQuery)).doesNotContain("10");
+    } else {
+      catalog.runScript(script);
+      assertThat(catalog.runScript(sumQuery)).containsExactly(expectedSum);
+    }
   }
 
   @Test

@@ -168,7 +168,7 @@ final class BoundedJoinModelTest {
       strings = {
         "SELECT rate FROM events JOIN rates USING (k)",
         "SELECT rate FROM events LEFT JOIN rates USING (k)",
-        "SELECT (SELECT MAX(rate) FROM rates WHERE rates.k = events.k) FROM events"
+        "SELECT top FROM events JOIN (SELECT k, MAX(rate) AS top FROM rates GROUP BY k) USING (k)"
       })
   void noEventGetsAnOutdatedValue(String query) throws IOException {
     Random random = new Random(query.length());

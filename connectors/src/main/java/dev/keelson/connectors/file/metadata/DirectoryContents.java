@@ -1,5 +1,9 @@
 package dev.keelson.connectors.file.metadata;
 
+import java.util.HashSet;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.SortedMap;
 import com.google.common.collect.Lists;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
@@ -23,6 +27,8 @@ final class DirectoryContents {
   private final String directoryUri;
   private final Predicate<String> isRequestedSuffix;
   private final List<ObjectMetadata> files;
+  private final SortedMap<String, ObjectMetadata> emptyFilesByUri = new TreeMap<>();
+  private final Set<String> finishedDirectoryUris = new HashSet<>();
   private boolean hasObjects;
   private Optional<String> unfinishedCopyUri = Optional.empty();
   private Optional<UncommittedFile> uncommittedFile = Optional.empty();
@@ -115,9 +121,11 @@ final class DirectoryContents {
       addUnfinishedCopy(object);
     }
     // Hadoop tools leave empty objects for buckets without rows and for directories.
-    if (filter.test(object)
-        && object.length() > 0
-        && DirectoryListing.isDataFile(directoryUri, object)) {
+    if (!filter.test(object) || !DirectoryListing.isDataFile(directoryUri, object)) {
+      EmptyExports.findFinishedDirectory(object).ifPresent(finishedDirectoryUris::add);
+    } else if (object.length() == 0) {
+      emptyFilesByUri.put(object.uri(), object);
+    } else {
       rejectAmbiguousName(object.uri());
       dataFiles.addObject(DirectoryListing.checkFileName(store, object));
     }
@@ -168,10 +176,24 @@ final class DirectoryContents {
 
   /** Returns a view of the files below {@code uri}, which is any path of the same directory. */
   List<ObjectMetadata> resolveFiles(String uri) {
+    return resolveObjects(uri, files);
+  }
+
+  /** Like {@link #resolveFiles}, for the files of 0 bytes, which that omits. */
+  List<ObjectMetadata> resolveEmptyFiles(String uri) {
+    return resolveObjects(uri, List.copyOf(emptyFilesByUri.values()));
+  }
+
+  /** Returns whether the listing has a success marker at {@code relativePath}, which is empty or starts with a slash. */
+  boolean isFinishedDirectory(String relativePath) {
+    return finishedDirectoryUris.contains(directoryUri + relativePath);
+  }
+
+  private List<ObjectMetadata> resolveObjects(String uri, List<ObjectMetadata> objects) {
     return uri.equals(directoryUri)
-        ? files
+        ? objects
         : Lists.transform(
-            files,
+            objects,
             file ->
                 new ObjectMetadata(
                     uri + "/" + DirectoryListing.getRelativePath(directoryUri, file),

@@ -1,5 +1,8 @@
 package dev.keelson.connectors.file.metadata;
 
+import java.util.concurrent.ConcurrentHashMap;
+import com.google.common.collect.Iterables;
+import java.util.function.Predicate;
 import com.google.common.base.Splitter;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.HashMultimap;
@@ -46,6 +49,8 @@ public final class DirectoryListing implements FileListing {
   private final String uri;
   private final FileFormat format;
   private final List<DataFile> files;
+  private final List<DataFile> emptyFiles;
+  private final Predicate<String> isFinishedDirectory;
   private final Optional<String> unfinishedCopyUri;
 
   private final Supplier<Map<String, DataType>> partitionTypes =
@@ -91,17 +96,57 @@ public final class DirectoryListing implements FileListing {
     files =
         Lists.transform(
             contents.hasObjects()
-                ? listPartitionedFiles(contents, directoryUri, partitionColumnNames)
+                ? listPartitionedFiles(contents.resolveFiles(directoryUri), directoryUri, partitionColumnNames)
                 : listSingleFile(store, uri, partitionColumnNames),
             metadataColumns::addValues);
+    emptyFiles =
+        Lists.transform(
+            listPartitionedFiles(contents.resolveEmptyFiles(directoryUri), directoryUri, partitionColumnNames),
+            metadataColumns::addValues);
+    // The listing of a pattern or of a single file has no markers.
+    boolean listsMarkers = pattern == null && contents.hasObjects();
+    String rootUri = pattern == null && !listsMarkers && !files.isEmpty() ? ObjectUris.getParentUri(uri) : directoryUri;
+    Map<String, Boolean> hasMarkerByUri = new ConcurrentHashMap<>();
+    isFinishedDirectory =
+        ancestorUri ->
+            ancestorUri.startsWith(rootUri)
+                && (listsMarkers
+                    ? contents.isFinishedDirectory(ancestorUri.substring(rootUri.length()))
+                    : hasMarkerByUri.computeIfAbsent(ancestorUri, _ -> hasSuccessMarker(store, ancestorUri)));
+  }
+
+  private static boolean hasSuccessMarker(ObjectStore store, String directoryUri) {
+    try {
+      return store.getMetadata(EmptyExports.getMarkerUri(directoryUri)).isPresent();
+    } catch (KeelsonException e) {
+      // The credentials may cover only the file itself.
+      if (e.getErrorCode() != ErrorCode.ACCESS_DENIED) {
+        throw e;
+      }
+      return false;
+    }
+  }
+
+  @Override
+  public Optional<String> findEmptyExport(RangeFilter filter) {
+    if (files.isEmpty() && emptyFiles.isEmpty()) {
+      return isFinishedDirectory.test(uri) ? Optional.empty() : Optional.of(uri);
+    }
+    EmptyExports exports = new EmptyExports(format, isFinishedDirectory);
+    for (DataFile file : Iterables.concat(files, emptyFiles)) {
+      if (PartitionPaths.canMatch(file.partitionValues(), filter)) {
+        exports.addFile(file.object());
+      }
+    }
+    return exports.findEmptyFile();
   }
 
   private static List<DataFile> listPartitionedFiles(
-      DirectoryContents contents, String uri, List<String> partitionColumnNames) {
+      List<ObjectMetadata> objects, String uri, List<String> partitionColumnNames) {
     List<PartitionValue> ancestorValues =
         PartitionPaths.parseAncestors(uri + "/", partitionColumnNames);
     return Lists.transform(
-        contents.resolveFiles(uri),
+        objects,
         object ->
             new DataFile(
                 object,

@@ -28,6 +28,11 @@ public interface FileListing {
     return Optional.empty();
   }
 
+  /** See {@code TableSource.Bounded.findEmptyExport}. */
+  default Optional<String> findEmptyExport(RangeFilter filter) {
+    return Optional.empty();
+  }
+
   /** Returns what the user must know about the files that were skipped. */
   default List<String> listWarnings() {
     return List.of();
