@@ -60,6 +60,16 @@ public record GuardedObjectStore(ObjectStore delegate, Consumer<String> guard)
   }
 
   @Override
+  public void checkErasure(String directoryUri) {
+    getDelegateFor(directoryUri).checkErasure(directoryUri);
+  }
+
+  @Override
+  public void eraseOldVersions(String directoryUri, Predicate<String> isErased) {
+    getDelegateFor(directoryUri).eraseOldVersions(directoryUri, isErased);
+  }
+
+  @Override
   public void deleteObject(String uri) {
     getDelegateFor(uri).deleteObject(uri);
   }

@@ -67,6 +67,15 @@ public interface ObjectStore {
     uris.forEach(this::deleteObject);
   }
 
+  /** Throws if the store keeps deleted objects below {@code directoryUri}, and cannot erase them. */
+  default void checkErasure(String directoryUri) {}
+
+  /**
+   * Erases what the store keeps of the deleted and replaced objects below {@code directoryUri} whose
+   * URIs match {@code isErased}. It changes no current object.
+   */
+  default void eraseOldVersions(String directoryUri, Predicate<String> isErased) {}
+
   /** Like {@link #listObjects}, in any order and in constant memory. */
   default void visitObjects(String directoryUri, Consumer<ObjectMetadata> visitor) {
     listObjects(directoryUri).forEach(visitor);

@@ -83,6 +83,16 @@ public final class ObjectStores implements ObjectStore, AutoCloseable {
   }
 
   @Override
+  public void checkErasure(String directoryUri) {
+    selectStore(directoryUri).checkErasure(directoryUri);
+  }
+
+  @Override
+  public void eraseOldVersions(String directoryUri, Predicate<String> isErased) {
+    selectStore(directoryUri).eraseOldVersions(directoryUri, isErased);
+  }
+
+  @Override
   public void deleteObject(String uri) {
     selectStore(uri).deleteObject(uri);
   }

@@ -22,6 +22,10 @@ record S3Deletions(S3Client client) {
   private static final int MAX_KEYS_PER_REQUEST = 1000;
   private static final Set<String> TRANSIENT_ERROR_NAMES =
       Set.of("SlowDown", "InternalError", "ServiceUnavailable");
+
+  /** MinIO reports a version under Object Lock as an invalid request. */
+  private static final Set<String> REFUSAL_ERROR_NAMES = Set.of("AccessDenied", "InvalidRequest");
+
   private static final Backoff BACKOFF = new Backoff(50, 2_000);
 
   void deleteObjects(List<String> uris) {
@@ -30,10 +34,17 @@ record S3Deletions(S3Client client) {
             .map(S3Location::parseUri)
             .collect(Collectors.groupingBy(S3Location::bucket))
             .values()) {
-      locations.stream()
-          .gather(Gatherers.windowFixed(MAX_KEYS_PER_REQUEST))
-          .forEach(this::deleteBatch);
+      deleteVersions(
+          locations.getFirst().bucket(),
+          locations.stream().map(location -> ObjectIdentifier.builder().key(location.key()).build()).toList());
     }
+  }
+
+  /** An identifier without a version deletes the current one. */
+  void deleteVersions(String bucket, List<ObjectIdentifier> objects) {
+    objects.stream()
+        .gather(Gatherers.windowFixed(MAX_KEYS_PER_REQUEST))
+        .forEach(batch -> deleteBatch(bucket, batch));
   }
 
   /**
@@ -65,9 +76,8 @@ record S3Deletions(S3Client client) {
   }
 
   /** Repeats the deletion of the keys with a transient error for as long as their number falls. */
-  private void deleteBatch(List<S3Location> locations) {
-    String bucket = locations.getFirst().bucket();
-    List<S3Error> errors = requestDeletion(locations);
+  private void deleteBatch(String bucket, List<ObjectIdentifier> objects) {
+    List<S3Error> errors = requestDeletion(bucket, objects);
     long lastProgressNanos = System.nanoTime();
     int retryIndex = 0;
     while (!errors.isEmpty()) {
@@ -81,9 +91,9 @@ record S3Deletions(S3Client client) {
       // After an interrupt, the next request fails as cancelled.
       LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(BACKOFF.getDelayMillis(retryIndex++)));
       int keyCount = errors.size();
-      errors =
-          requestDeletion(
-              errors.stream().map(error -> new S3Location(bucket, error.key())).toList());
+      // A server need not repeat the version in its error.
+      Set<String> failedKeys = errors.stream().map(S3Error::key).collect(Collectors.toSet());
+      errors = requestDeletion(bucket, objects.stream().filter(object -> failedKeys.contains(object.key())).toList());
       if (errors.size() < keyCount) {
         lastProgressNanos = System.nanoTime();
         retryIndex = 0;
@@ -91,12 +101,8 @@ record S3Deletions(S3Client client) {
     }
   }
 
-  private List<S3Error> requestDeletion(List<S3Location> locations) {
-    S3Location first = locations.getFirst();
-    List<ObjectIdentifier> keys =
-        locations.stream()
-            .map(location -> ObjectIdentifier.builder().key(location.key()).build())
-            .toList();
+  private List<S3Error> requestDeletion(String bucket, List<ObjectIdentifier> keys) {
+    S3Location first = new S3Location(bucket, keys.getFirst().key());
     // The status is 200 even if no key was deleted.
     return first.executeRequest(
         "delete",
@@ -112,7 +118,7 @@ record S3Deletions(S3Client client) {
 
   private static KeelsonException createDeletionError(String bucket, S3Error error) {
     return new KeelsonException(
-        "AccessDenied".equals(error.code())
+        REFUSAL_ERROR_NAMES.contains(String.valueOf(error.code()))
             ? ErrorCode.ACCESS_DENIED
             : ErrorCode.SERVICE_UNAVAILABLE,
         "Cannot delete %s: %s"

@@ -174,6 +174,16 @@ final class S3ObjectStore implements ObjectStore, AutoCloseable {
   }
 
   @Override
+  public void checkErasure(String directoryUri) {
+    new S3Versions(client, this).checkErasure(S3Location.parseUri(directoryUri));
+  }
+
+  @Override
+  public void eraseOldVersions(String directoryUri, Predicate<String> isErased) {
+    new S3Versions(client, this).eraseOldVersions(S3Location.parseUri(directoryUri), isErased);
+  }
+
+  @Override
   public void deleteObject(String uri) {
     S3Location location = S3Location.parseUri(uri);
     location.executeRequest(
