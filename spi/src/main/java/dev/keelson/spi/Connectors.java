@@ -104,6 +104,13 @@ public final class Connectors {
     return key.equals(TableOptions.PATH);
   }
 
+  /** Returns whether the meaning of {@code location} depends on the client's working directory. */
+  public static boolean isRelativePath(String location) {
+    return !location.isEmpty()
+        && !location.startsWith(TableOptions.VARIABLE_PREFIX)
+        && !ObjectUris.isAbsolute(location);
+  }
+
   /** Returns {@code table} with relative paths resolved against the client's working directory. */
   public static TableDefinition resolvePaths(TableDefinition table, Path workingDirectory) {
     String path = getPath(table);

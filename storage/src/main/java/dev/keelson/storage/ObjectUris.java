@@ -22,6 +22,11 @@ public final class ObjectUris {
     return FILE_PREFIX + path.toAbsolutePath().normalize();
   }
 
+  /** Returns whether {@code location} is a URI or an absolute path. */
+  public static boolean isAbsolute(String location) {
+    return isFileUri(location) || SCHEME.matcher(location).lookingAt() || location.startsWith("/");
+  }
+
   /**
    * Returns the normalized URI, without a trailing slash, of {@code location}: a URI, an absolute
    * path, or a path relative to {@code baseDirectory}.

@@ -1,5 +1,7 @@
 package dev.keelson.systemtests;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static dev.keelson.systemtests.harness.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -141,6 +143,89 @@ class WebUiStateTest {
   }
 
   @Test
+  void scriptWithLostResponsesRunsOnceAlsoAfterAReload() throws Exception {
+    cluster.getRunner().runJob(SubmitJobRequest.forScript("CREATE TABLE s.retries (k INT)"));
+    browser.openEditor();
+    browser.stubResponses("/jobs$", "original(url, options).then(() => Promise.reject(new TypeError('lost')))");
+    skipRetryTimeout();
+    browser.findElement("#script").sendKeys("INSERT INTO s.retries VALUES (1)");
+    browser.clickButton("Run");
+    browser.waitForText("is unknown. Run its script unchanged");
+
+    browser.driver.navigate().refresh();
+    browser.waitForText("is unknown. Run its script unchanged");
+    browser.clickButton("Run");
+    browser.waitForText("SUCCEEDED");
+
+    assertThat(browser.countElements(".alert")).isZero();
+    assertThat(cluster.getRunner().runQuery("TABLE s.retries")).hasSize(1);
+    String firstJobId = browser.listTexts(".controls a").getFirst();
+    browser.clickButton("Run");
+    waitUntil("a confirmed script runs again", () -> browser.countElements(".badge.SUCCEEDED") == 1 && !browser.listTexts(".controls a").contains(firstJobId));
+    assertThat(cluster.getRunner().runQuery("TABLE s.retries")).hasSize(2);
+  }
+
+  /** Makes the page's clock advance by 10 s at each reading. */
+  private static void skipRetryTimeout() {
+    browser.driver.executeScript("let millis = 0; performance.now = () => millis += 10000");
+  }
+
+  @Test
+  void refusalWithLostResponseIsShownAtTheRetry() throws Exception {
+    browser.openEditor();
+    browser.stubResponses(
+        "/jobs$",
+        "original(url, options).then((response) => window.hasLostResponse ? response : Promise.reject(window.hasLostResponse = true))");
+    browser.findElement("#script").sendKeys("TABLE s.missing_table");
+
+    browser.clickButton("Run");
+
+    waitUntil("the refusal is shown", () -> browser.listTexts(".alert").toString().contains("missing_table") && browser.countElements(".alert.ERROR") == 1);
+    assertThat(browser.countElements(".alert.WARN")).isZero();
+  }
+
+  @Test
+  void showsOnlyTheStateOfTheScriptInTheEditor() throws Exception {
+    cluster.getRunner().runJob(SubmitJobRequest.forScript("CREATE TABLE s.described (weight INT)"));
+    browser.openEditor();
+    browser.findElement("#script").sendKeys("CREATE TEMPORARY TABLE ids WITH ('connector' = 'range', 'end' = '10000000000000'); SELECT MAX(HASH64(id)) FROM ids");
+    browser.clickButton("Run");
+    browser.waitForText("RUNNING");
+    browser.clickButton("s.described");
+    browser.waitForText("weight");
+    assertThat(browser.listTexts(".badge")).containsExactly("RUNNING");
+    browser.clickButton("Cancel");
+    browser.waitForText("CANCELLED");
+    browser.findElement("#script").sendKeys(Keys.chord(Keys.CONTROL, "a"), "SELECT 1");
+    browser.clickButton("Run");
+    browser.waitForText("SUCCEEDED");
+
+    browser.stubResponses(".", OUTAGE_RESPONSE);
+    browser.clickButton("Run");
+    assertThat(browser.countElements(".badge")).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '~',
+      value = {
+        "USE s | only to their own script",
+        "SELECT ';'; /* switch */ use s; -- done | only to their own script",
+        "SET 'pipeline.name' = 'a; SELECT' | only to their own script",
+        "CREATE TEMPORARY TABLE t WITH ('connector' = 'delta', 'path' = 'etc'); TABLE t | 'etc' is relative",
+        "USE s; SELECT '; USE s' | SUCCEEDED"
+      })
+  void refusesStatementThatNeedsASession(String script, String expectedText) throws Exception {
+    browser.openEditor();
+    browser.findElement("#script").sendKeys(script);
+
+    browser.clickButton("Run");
+
+    browser.waitForText(expectedText);
+  }
+
+  @Test
   void slowClickRunsTheCorrectedScript() throws Exception {
     browser.openEditor();
     browser.findElement("#script").sendKeys("SELEC 41 + 1");
@@ -194,6 +279,7 @@ class WebUiStateTest {
     browser.openJob(jobId);
     browser.driver.executeScript("window.confirm = () => true");
     browser.stubResponses(".", OUTAGE_RESPONSE);
+    skipRetryTimeout();
 
     browser.clickButton("Cancel");
 

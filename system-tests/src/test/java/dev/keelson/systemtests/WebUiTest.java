@@ -1,5 +1,7 @@
 package dev.keelson.systemtests;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static dev.keelson.systemtests.harness.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -140,7 +142,7 @@ class WebUiTest {
     browser.waitForText("1 tables and views");
 
     browser.clickButton("billing.notes");
-    waitUntil("the columns are shown", () -> browser.listTexts("#result td").contains("note"));
+    waitUntil("the columns are shown", () -> browser.listTexts("#columns td").contains("note"));
     browser.findElement("#script").sendKeys("SELECT note, CAST(NULL AS INT) FROM billing.note");
     browser.clickButton("Run");
     waitUntil("the error is shown", () -> browser.countElements(".alert.ERROR") == 1);
@@ -151,6 +153,30 @@ class WebUiTest {
     browser.saveScreenshot("editor");
     browser.findElement("[name=search]").sendKeys("${x}' OR TRUE --", Keys.ENTER);
     browser.waitForText("0 tables and views");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void cancellationReachesTheSuccessorOfAPausedLeader(boolean isPageOnLeader) throws Exception {
+    String jobId =
+        client.submitJob(
+            SubmitJobRequest.forScript(
+                "CREATE TEMPORARY TABLE ids WITH ('connector' = 'range', 'end' = '10000000000000'); SELECT MAX(HASH64(id)) FROM ids"));
+    String leaderId = cluster.getLeaderId();
+    String followerId = leaderId.equals("master-1") ? "master-2" : "master-1";
+    browser.signIn(isPageOnLeader ? leaderId : followerId, browser.readSubmitterToken());
+    browser.openJob(jobId);
+    browser.driver.executeScript("window.confirm = () => true");
+
+    cluster.pauseNodes(List.of(leaderId));
+    try {
+      browser.clickButton("Cancel");
+      waitUntil("the job is cancelled", () -> browser.countElements(".badge.CANCELLED") == 1);
+      waitUntil("the command is confirmed", () -> browser.countElements("#command-alerts .alert") == 0);
+    } finally {
+      cluster.resumeNodes(List.of(leaderId));
+      client.cancelJob(jobId);
+    }
   }
 
   @Test

@@ -318,7 +318,7 @@ final class SubmissionPlanner {
   }
 
   static String getBaseDirectory(SubmitJobRequest request) {
-    return Objects.requireNonNullElse(request.baseDirectory(), "/");
+    return Objects.requireNonNullElse(request.baseDirectory(), "");
   }
 
   private PlannedResume planResume(

@@ -1,5 +1,6 @@
 package dev.keelson.master.rest;
 
+import dev.keelson.api.client.SubmitJobRequest;
 import dev.keelson.master.request.RequestRefusedException;
 import dev.keelson.master.request.RequestRefusedException.Reason;
 import dev.keelson.master.trino.LeaderProxy;
@@ -22,8 +23,8 @@ record BrowserRoutes(MasterGroup masters, LeaderProxy proxy) {
       return false;
     }
     request.setResponseHeader("Access-Control-Allow-Origin", "*");
-    request.setResponseHeader("Access-Control-Allow-Headers", "Authorization, " + FORWARD_HEADER);
-    request.setResponseHeader("Access-Control-Expose-Headers", "Date");
+    request.setResponseHeader("Access-Control-Allow-Headers", String.join(", ", "Authorization", FORWARD_HEADER, SubmitJobRequest.GENERATION_HEADER));
+    request.setResponseHeader("Access-Control-Expose-Headers", "Date, " + SubmitJobRequest.GENERATION_HEADER);
     request.setResponseHeader("Access-Control-Max-Age", "3600");
     return request.getMethod().equals("OPTIONS");
   }
@@ -47,9 +48,11 @@ record BrowserRoutes(MasterGroup masters, LeaderProxy proxy) {
       throws IOException, InterruptedException {
     boolean isRead = request.http().getMethod().equals("GET");
     byte[] body = isRead ? new byte[0] : request.readBytes();
+    Map<String, String> headers =
+        request.http().findHeader(SubmitJobRequest.GENERATION_HEADER).map(value -> Map.of(SubmitJobRequest.GENERATION_HEADER, value)).orElse(Map.of());
     try {
       return proxy.forwardRequest(
-          leaderUrl, request.http(), body, Map.of(), request.http()::isDisconnected);
+          leaderUrl, request.http(), body, headers, request.http()::isDisconnected);
     } catch (IOException e) {
       throw new RequestRefusedException(
           isRead ? Reason.NO_QUORUM : Reason.OUTCOME_UNKNOWN, String.valueOf(e.getMessage()));

@@ -1,5 +1,6 @@
 package dev.keelson.master.trino;
 
+import dev.keelson.api.client.SubmitJobRequest;
 import com.google.common.io.ByteStreams;
 import com.google.common.io.Closeables;
 import com.google.protobuf.UnsafeByteOperations;
@@ -156,7 +157,7 @@ public final class LeaderProxy implements AutoCloseable {
           .map()
           .forEach(
               (name, values) -> {
-                if (name.regionMatches(
+                if (name.equalsIgnoreCase(SubmitJobRequest.GENERATION_HEADER) || name.regionMatches(
                     true,
                     0,
                     ClientSession.HEADER_PREFIX,

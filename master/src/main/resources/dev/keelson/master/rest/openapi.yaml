@@ -247,7 +247,7 @@ components:
         requestId: { type: string, maxLength: 200, description: A retry with the same id creates one job. }
         script: { type: string }
         options: { type: object, additionalProperties: { type: string } }
-        baseDirectory: { type: [string, "null"], description: Resolves the script's relative paths. }
+        baseDirectory: { type: [string, "null"], description: Resolves the script's relative paths. Without it they are refused. }
         resumeJobId: { type: [string, "null"] }
         replace: { type: [boolean, "null"], description: The job of resumeJobId is running and stops when the new job starts. }
     EditReport:

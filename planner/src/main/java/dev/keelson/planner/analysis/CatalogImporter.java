@@ -29,7 +29,7 @@ record CatalogImporter(ScriptAnalysis analysis) {
         new CatalogExport(
             analysis.getContext().objectStore(),
             ObjectUris.resolveUri(
-                location, Path.of(analysis.getRequest().session().baseDirectory())));
+                location, analysis.getRequest().session().getBaseDirectory(location)));
     Warehouse warehouse = export.getWarehouse();
     boolean hasSameStorage =
         ObjectUris.isSameDirectory(warehouse.storageUri(), analysis.getContext().storageUri());

@@ -84,6 +84,6 @@ final class Declarations {
           ErrorCode.UNSUPPORTED, "PARTITIONED BY applies only to a table that has a 'path'");
     }
     return name.reportErrors(
-        () -> Connectors.resolvePaths(table, Path.of(request.session().baseDirectory())));
+        () -> Connectors.resolvePaths(table, request.session().getBaseDirectory(Connectors.getPath(table))));
   }
 }

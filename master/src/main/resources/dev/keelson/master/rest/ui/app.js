@@ -1,11 +1,11 @@
 // Signs in, polls the REST API and renders the page that the URL's fragment names.
 
-import { canSubmitJobs, deleteToken, fetchJson, getUserName, hasToken, refreshSession, storeToken } from "./api.js";
+import { canSubmitJobs, deleteToken, fetchCluster, getUserName, hasToken, refreshSession, storeToken } from "./api.js";
 import { renderClusterPage } from "./cluster.js";
 import { listPendingCommands } from "./commands.js";
 import { createAlert } from "./components.js";
 import { findHandler, updateChildren } from "./dom.js";
-import { renderEditorPage, resetEditor } from "./editor.js";
+import { createEditorPage, renderEditorPage, resetEditor } from "./editor.js";
 import { formatError } from "./format.js";
 import { renderJobPage } from "./job.js";
 
@@ -43,6 +43,11 @@ function updateCommandAlerts() {
   updateChildren(commandAlerts, [listPendingCommands().map((message) => createAlert("WARN", message)), commandError !== "" && createAlert("ERROR", commandError)]);
 }
 
+/** The editor's state changes without a response, and must never stay beside another script. */
+function updateEditor() {
+  if (page.querySelector(".editor")) updateChildren(page, createEditorPage());
+}
+
 /** A page with an error shows its last figures dimmed. @param {string} errorMessage */
 function updateNotice(errorMessage) {
   updateChildren(notice, errorMessage);
@@ -54,12 +59,12 @@ function updateNotice(errorMessage) {
 async function refreshPage() {
   updateSignIn();
   if (!hasToken()) return;
+  updateEditor();
   const refreshNumber = ++refreshCount;
   let hasClusterStatus = false;
   try {
     await refreshSession();
-    /** @type {ClusterStatus} */
-    const cluster = await fetchJson("/cluster");
+    const cluster = await fetchCluster();
     hasClusterStatus = true;
     const content = await renderPage(cluster);
     if (refreshNumber === refreshCount) {
@@ -90,6 +95,7 @@ async function handleEvent(event) {
   try {
     const completion = handler(event);
     updateCommandAlerts();
+    if (event.type === "submit") updateEditor();
     await completion;
   } catch (error) {
     commandError = formatError(error);
@@ -100,6 +106,7 @@ async function handleEvent(event) {
 for (const type of ["click", "input", "change", "submit"]) {
   page.addEventListener(type, handleEvent);
 }
+page.addEventListener("input", updateEditor);
 page.addEventListener("keydown", (event) => {
   if (event.key === "Enter" && (event.ctrlKey || event.metaKey) && event.target instanceof HTMLTextAreaElement) {
     event.preventDefault();

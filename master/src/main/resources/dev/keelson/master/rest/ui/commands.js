@@ -1,6 +1,6 @@
 // Sends a command to a job, and tracks those that await their response.
 
-import { fetchJson } from "./api.js";
+import { sendCommand } from "./api.js";
 import { formatError } from "./format.js";
 
 /** @type {Set<string>} */
@@ -15,7 +15,7 @@ export async function sendJobCommand(jobId, label) {
   const message = `${label} of job ${jobId} is not confirmed`;
   pendingMessages.add(`${message} yet.`);
   try {
-    await fetchJson(`/jobs/${jobId}/${label.toLowerCase()}`, {});
+    await sendCommand(`/jobs/${jobId}/${label.toLowerCase()}`, {});
   } catch (error) {
     throw new Error(`${message}; check the job's state, and repeat the command. The request failed with: ${formatError(error)}`);
   } finally {
