@@ -16,6 +16,20 @@ public interface RecordDecoder {
   void decodeRecords(RecordGroup records);
 
   /**
+   * Like {@link #decodeRecords}, but buffers no row and returns false if one of {@code records} has
+   * to be split by {@link #findRecordEnd}.
+   */
+  default boolean tryDecodeLines(RecordGroup records) {
+    decodeRecords(records);
+    return true;
+  }
+
+  /** Returns the end of the first record in the padded line {@code bytes[start..end)}. */
+  default int findRecordEnd(byte[] bytes, int start, int end) {
+    return end;
+  }
+
+  /**
    * Returns, without blocking, why the record {@code bytes[start..end)} cannot be decoded yet, such
    * as an unreachable schema registry. The caller must have had an empty result for each record
    * that it decodes.

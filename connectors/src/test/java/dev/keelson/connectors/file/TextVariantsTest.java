@@ -657,8 +657,7 @@ class TextVariantsTest {
     assertThat(new TestTables(directory).readRows(table)).hasToString("[[7]]");
 
     Files.move(file, directory.resolve("1.csv"));
-    assertFailure(
-        ErrorCode.MALFORMED_INPUT, () -> new TestTables(directory).readRows(table), "suffix .gz");
+    assertThat(new TestTables(directory).readRows(table)).hasToString("[[7]]");
   }
 
   @Test

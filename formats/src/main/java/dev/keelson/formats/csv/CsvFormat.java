@@ -183,7 +183,8 @@ public final class CsvFormat implements FileFormat {
     List<Field> columns = read.columns();
     CsvPreamble preamble =
         preambles.readPreamble(file, read.isSchemaInferred() ? List.of() : columns);
-    if (preamble.fieldNames().isEmpty()) {
+    long endPosition = files.getEndPosition(read);
+    if (preamble.fieldNames().isEmpty() || endPosition == 0) {
       return;
     }
     if (read.start() == 0 && preamble.hasSkippedRecords()) {
@@ -207,7 +208,7 @@ public final class CsvFormat implements FileFormat {
     CsvBoundaries boundaries =
         new CsvBoundaries(
             preamble.dialect(),
-            position -> files.openFile(file, position, read.end()),
+            position -> files.openFile(file, position, endPosition),
             preamble.endPosition());
     try (TextInput input = boundaries.openAtRecord(read.start())) {
       CsvTokenizer tokenizer = new CsvTokenizer(preamble.dialect(), input);
@@ -227,7 +228,7 @@ public final class CsvFormat implements FileFormat {
           batch,
           output,
           () ->
-              input.getPosition() < read.end()
+              input.getPosition() < endPosition
                   && readRecord(read, tokenizer, preamble, paddingIndexes, parser));
     }
   }

@@ -268,7 +268,6 @@ record PreambleReader(
     try (TextInput input = files.openFile(file, 0, 0)) {
       try {
         input.skipByteOrderMark();
-        rejectGzipData(input);
         CsvTokenizer tokenizer = new CsvTokenizer(candidate, input);
         skipDeclaredLines(tokenizer, input);
         long startPosition = input.getPosition();
@@ -309,16 +308,6 @@ record PreambleReader(
   void skipDeclaredLines(CsvTokenizer tokenizer, TextInput input) {
     for (long count = 0; count < dialect.skippedLineCount() && input.hasBytes(); count++) {
       tokenizer.skipLine();
-    }
-  }
-
-  /** Binary data would pass for the records of one column. */
-  private static void rejectGzipData(TextInput input) {
-    if (input.getLimit() >= 2
-        && input.getBuffer()[0] == 0x1F
-        && input.getBuffer()[1] == (byte) 0x8B) {
-      throw TextValues.createRecordError(
-          "the file is compressed with gzip; give its name the suffix .gz");
     }
   }
 

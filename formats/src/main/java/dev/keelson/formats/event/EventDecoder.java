@@ -1,5 +1,6 @@
 package dev.keelson.formats.event;
 
+import java.util.stream.IntStream;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.formats.RecordDecoder;
@@ -39,7 +40,7 @@ public final class EventDecoder {
   public Chunk startChunk(byte[] bytes, String partition, BatchConsumer output) {
     decoder.setUnreadFields(ScanConsumer.getUnreadFields(output));
     records.resetRecords(bytes);
-    return new Chunk(bytes, partition, output);
+    return new Chunk(bytes, partition, output, true);
   }
 
   /** Emits the rows of the finished chunks that no full batch has taken. */
@@ -80,7 +81,11 @@ public final class EventDecoder {
     private final String partition;
     private final BatchConsumer output;
 
-    private Chunk(byte[] bytes, String partition, BatchConsumer output) {
+    /** False if the records are the results of {@link #splitLines}. */
+    private final boolean hasLines;
+
+    private Chunk(byte[] bytes, String partition, BatchConsumer output, boolean hasLines) {
+      this.hasLines = hasLines;
       this.bytes = bytes;
       this.partition = partition;
       this.output = output;
@@ -102,7 +107,12 @@ public final class EventDecoder {
       if (records.getRecordCount() == 0) {
         return;
       }
-      decoder.decodeRecords(records);
+      if (!hasLines) {
+        decoder.decodeRecords(records);
+      } else if (!decoder.tryDecodeLines(records)) {
+        splitLines();
+        return;
+      }
       int firstEntryIndex = rowCount;
       for (int index = 0; index < records.getRecordCount(); ) {
         int malformedIndex = records.findMalformedRecord(index);
@@ -117,6 +127,25 @@ public final class EventDecoder {
       if (rowCount == RowBatch.TARGET_ROW_COUNT || batchInputBytes >= RowBatch.TARGET_BYTE_COUNT) {
         flushRows(output);
       }
+    }
+
+    /** Decodes the pending records, each of which is a line that may have several. */
+    private void splitLines() {
+      int count = records.getRecordCount();
+      int[] starts = IntStream.range(0, count).map(records::getStart).toArray();
+      int[] ends = IntStream.range(0, count).map(records::getEnd).toArray();
+      long[] offsets = Arrays.copyOfRange(rowOffsets, rowCount, rowCount + count);
+      Chunk parts = new Chunk(records.getBytes(), partition, output, false);
+      records.resetRecords(parts.bytes);
+      for (int index = 0; index < count; index++) {
+        for (int start = starts[index]; start < ends[index]; ) {
+          int end = decoder.findRecordEnd(parts.bytes, start, ends[index]);
+          parts.addRecord(start, end, offsets[index] + start - starts[index]);
+          start = end;
+        }
+      }
+      parts.decodeRecords();
+      records.resetRecords(bytes);
     }
 
     private void addRows(int entryIndex, int count) {

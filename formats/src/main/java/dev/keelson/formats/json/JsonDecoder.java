@@ -29,6 +29,7 @@ public final class JsonDecoder implements RecordDecoder {
   private static final int WARNING_RECORD_COUNT = 1000;
 
   private final List<Field> columns;
+  private final boolean readsLines;
   private final RowExtractor extractor;
   private final RecordShapes shapes;
   private final BatchParser batch;
@@ -46,6 +47,7 @@ public final class JsonDecoder implements RecordDecoder {
   }
 
   JsonDecoder(JsonFormat format, List<Field> columns) {
+    readsLines = format.getContainer() == JsonFormat.Container.FILE;
     extractor = new RowExtractor(format, columns);
     shapes = new RecordShapes(format, columns);
     this.columns = columns;
@@ -88,16 +90,50 @@ public final class JsonDecoder implements RecordDecoder {
 
   @Override
   public void decodeRecords(RecordGroup records) {
-    recordCount += records.getRecordCount();
+    var _ = decodeRecords(records, false);
+  }
+
+  @Override
+  public boolean tryDecodeLines(RecordGroup records) {
+    return decodeRecords(records, readsLines);
+  }
+
+  @Override
+  public int findRecordEnd(byte[] bytes, int start, int end) {
+    return AdjacentObjects.findNextStart(bytes, start, end);
+  }
+
+  private boolean decodeRecords(RecordGroup records, boolean maySplitLines) {
     records.ensurePadding();
     RecordGroup rows = extractor.extractRows(records);
-    decodeRows(rows);
+    try {
+      scanRecords(rows);
+      if (maySplitLines && hasAdjacentObjects(records, rows)) {
+        return false;
+      }
+      convertRows(rows);
+    } finally {
+      scanner.clearSlots();
+    }
+    recordCount += records.getRecordCount();
     if (rows != records) {
       records.copyErrors(rows);
     }
     if (recordCount >= WARNING_RECORD_COUNT) {
       reportUnmatchedColumns();
     }
+    return true;
+  }
+
+  /** A line with several objects is malformed as one record, so other lines cost no check. */
+  private boolean hasAdjacentObjects(RecordGroup lines, RecordGroup rows) {
+    for (int index = 0; (index = rows.findMalformedRecord(index)) < rows.getRecordCount(); index++) {
+      int end = lines.getEnd(index);
+      if (findRecordEnd(lines.getBytes(), lines.getStart(index), end) < end) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Warns, once, of the columns that may be misspelled because no record has had them. */
@@ -113,20 +149,15 @@ public final class JsonDecoder implements RecordDecoder {
     }
   }
 
-  private void decodeRows(RecordGroup records) {
-    try {
-      scanRecords(records);
-      refuseEnvelopes(records);
-      scanner.convertValues(records);
-      for (int index = 0; index < records.getRecordCount(); ) {
-        int malformedIndex = records.findMalformedRecord(index);
-        if (malformedIndex > index) {
-          addRows(records, index, malformedIndex);
-        }
-        index = malformedIndex + 1;
+  private void convertRows(RecordGroup records) {
+    refuseEnvelopes(records);
+    scanner.convertValues(records);
+    for (int index = 0; index < records.getRecordCount(); ) {
+      int malformedIndex = records.findMalformedRecord(index);
+      if (malformedIndex > index) {
+        addRows(records, index, malformedIndex);
       }
-    } finally {
-      scanner.clearSlots();
+      index = malformedIndex + 1;
     }
   }
 

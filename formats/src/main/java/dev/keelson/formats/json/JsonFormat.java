@@ -17,26 +17,35 @@ public final class JsonFormat implements RecordFormat {
 
   private static final String TIMESTAMP_FORMAT = "json.timestamp-format.standard";
 
+  /** What the records are stored in. */
+  enum Container {
+    /** A line can have several records. */
+    FILE,
+    /** A record can start with the byte 0 and the id of a registered schema. */
+    TOPIC,
+    OTHER
+  }
+
   private final DeclaredFields declaredColumns;
   private final String rowPathKey;
   private final List<String> rowPath;
-  private final boolean allowsRegistryHeader;
+  private final Container container;
 
   private JsonFormat(
-      List<Field> columns, String prefix, Optional<String> path, boolean allowsRegistryHeader) {
+      List<Field> columns, String prefix, Optional<String> path, Container container) {
     declaredColumns = new DeclaredFields(columns);
     rowPathKey = prefix + ROW_PATH;
     rowPath = path.map(Splitter.on('.')::splitToList).orElse(List.of());
-    this.allowsRegistryHeader = allowsRegistryHeader;
+    this.container = container;
   }
 
-  /** Returns the format of a file with the default options. */
-  public static JsonFormat createDefaultFormat(List<Field> columns) {
-    return new JsonFormat(columns, "", Optional.empty(), false);
+  /** Returns the format of single records without options. */
+  static JsonFormat createDefaultFormat(List<Field> columns) {
+    return new JsonFormat(columns, "", Optional.empty(), Container.OTHER);
   }
 
   static JsonFormat parseFileOptions(TableOptions options, List<Field> columns) {
-    return new JsonFormat(columns, "", parseRowPath(options, ""), false);
+    return new JsonFormat(columns, "", parseRowPath(options, ""), Container.FILE);
   }
 
   /** The keys of the options start with {@code prefix}, which is empty or ends with a dot. */
@@ -48,7 +57,7 @@ public final class JsonFormat implements RecordFormat {
   /** Like {@link #parseTopicOptions}, for a {@code rowPath} that has been validated. */
   public static JsonFormat createTopicFormat(
       List<Field> columns, String prefix, Optional<String> rowPath) {
-    return new JsonFormat(columns, prefix, rowPath, true);
+    return new JsonFormat(columns, prefix, rowPath, Container.TOPIC);
   }
 
   private static Optional<String> parseRowPath(TableOptions options, String prefix) {
@@ -105,8 +114,7 @@ public final class JsonFormat implements RecordFormat {
     return rowPathKey;
   }
 
-  /** Returns whether a record can start with the byte 0 and the id of a registered schema. */
-  boolean allowsRegistryHeader() {
-    return allowsRegistryHeader;
+  Container getContainer() {
+    return container;
   }
 }

@@ -30,7 +30,7 @@ import java.util.List;
 import java.util.regex.Pattern;
 
 /**
- * Files with one JSON object per line. Blank lines are skipped. A file that is an array of objects,
+ * Files with one JSON object, or several adjacent ones, per line. Blank lines are skipped. A file that is an array of objects,
  * or has indented objects, is read whole by its first range.
  */
 public final class JsonLinesFormat implements FileFormat {
@@ -113,7 +113,7 @@ public final class JsonLinesFormat implements FileFormat {
     long start = read.start();
     if (start > 0) {
       try (TextInput head = files.openFile(file, 0, 1)) {
-        if (startsDocument(file, head)) {
+        if (!files.isSplittable(file) || startsDocument(file, head)) {
           return;
         }
       }
@@ -123,15 +123,16 @@ public final class JsonLinesFormat implements FileFormat {
         readDocument(read, input, decoder, output);
         return;
       }
+      long end = files.getEndPosition(read);
       try {
         if (start > 0) {
-          input.skipLine();
+          input.skipLongLine(end);
         }
       } catch (KeelsonException e) {
         throw files.addLocation(file, input.getPosition(), e);
       }
       // A byte order mark belongs to the first line, and so to the first range.
-      long limit = start == 0 ? Math.max(read.end(), input.getPosition() + 1) : read.end();
+      long limit = start == 0 ? Math.max(end, input.getPosition() + 1) : end;
       EventDecoder lines =
           new EventDecoder(
               decoder,
@@ -142,8 +143,15 @@ public final class JsonLinesFormat implements FileFormat {
                   throw files.addLocation(file, position, e);
                 }
               });
-      while (input.getPosition() < limit && bufferLine(file, input)) {
-        decodeBufferedLines(input, limit, lines.startChunk(input.getBuffer(), file.uri(), output));
+      boolean isInsideLine = false;
+      while (isInsideLine || input.getPosition() < limit) {
+        int recordsEnd = bufferRecords(file, input);
+        if (recordsEnd < 0) {
+          break;
+        }
+        EventDecoder.Chunk chunk = lines.startChunk(input.getBuffer(), file.uri(), output);
+        isInsideLine = recordsEnd < input.getLimit() && input.getBuffer()[recordsEnd] != '\n';
+        decodeBufferedLines(input, recordsEnd, limit, chunk);
       }
       lines.flushRows(output);
     }
@@ -201,32 +209,44 @@ public final class JsonLinesFormat implements FileFormat {
     return files.createWriter(output, new byte[0], new JsonEncoder(columns));
   }
 
-  /** Reads the next line into the buffer. Returns false at the end of the file. */
-  private boolean bufferLine(ObjectMetadata file, TextInput input) {
+  /**
+   * Buffers the next line, or those of its adjacent objects that fit, and returns the index of their
+   * end. Returns -1 at the end of the file.
+   */
+  private int bufferRecords(ObjectMetadata file, TextInput input) {
     try {
-      boolean hasLine = input.hasBytes();
-      if (hasLine) {
-        var _ = input.findLineEnd();
+      if (!input.hasBytes()) {
+        return -1;
       }
-      return hasLine;
+      do {
+        byte[] bytes = input.getBuffer();
+        int lineEnd = ByteSearch.findByte(bytes, input.getOffset(), input.getLimit(), (byte) '\n');
+        int end =
+            lineEnd < input.getLimit()
+                ? lineEnd
+                : AdjacentObjects.findLastStart(bytes, input.getOffset(), lineEnd);
+        if (lineEnd < input.getLimit() || end > input.getOffset()) {
+          return end;
+        }
+      } while (input.fillBuffer());
+      return input.getLimit();
     } catch (KeelsonException e) {
       throw files.addLocation(file, input.getPosition(), e);
     }
   }
 
-  /** Decodes the line of {@link #bufferLine}, and the complete ones that start before a limit. */
-  private static void decodeBufferedLines(TextInput input, long limit, EventDecoder.Chunk chunk) {
+  /** Decodes the text of {@link #bufferRecords}, and the whole lines that start before a limit. */
+  private static void decodeBufferedLines(
+      TextInput input, int recordsEnd, long limit, EventDecoder.Chunk chunk) {
     byte[] bytes = input.getBuffer();
-    for (boolean isFirst = true; input.getPosition() < limit; isFirst = false) {
-      int end = ByteSearch.findByte(bytes, input.getOffset(), input.getLimit(), (byte) '\n');
-      if (end == input.getLimit() && !isFirst) {
-        break;
-      }
+    int end = recordsEnd;
+    do {
       if (!ByteSearch.isBlank(bytes, input.getOffset(), end)) {
         chunk.addRecord(input.getOffset(), end, input.getPosition());
       }
-      input.setOffset(Math.min(end + 1, input.getLimit()));
-    }
+      input.setOffset(end < input.getLimit() && bytes[end] == '\n' ? end + 1 : end);
+      end = ByteSearch.findByte(bytes, input.getOffset(), input.getLimit(), (byte) '\n');
+    } while (end < input.getLimit() && input.getPosition() < limit);
     chunk.decodeRecords();
   }
 }

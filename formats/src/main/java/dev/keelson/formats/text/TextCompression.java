@@ -1,5 +1,13 @@
 package dev.keelson.formats.text;
 
+import org.tukaani.xz.XZInputStream;
+import org.apache.commons.compress.compressors.snappy.FramedSnappyCompressorInputStream;
+import org.apache.commons.compress.compressors.lz4.FramedLZ4CompressorInputStream;
+import org.apache.commons.compress.archivers.zip.ZipArchiveInputStream;
+import org.apache.commons.compress.compressors.CompressorException;
+import org.apache.commons.compress.compressors.CompressorStreamFactory;
+import java.io.BufferedInputStream;
+import java.io.ByteArrayInputStream;
 import com.github.luben.zstd.ZstdInputStream;
 import com.github.luben.zstd.ZstdOutputStream;
 import io.airlift.compress.v3.MalformedInputException;
@@ -18,7 +26,7 @@ import java.util.zip.InflaterInputStream;
 import org.apache.commons.compress.compressors.bzip2.BZip2CompressorInputStream;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 
-/** The compression of a text file, which its name's suffix gives. */
+/** The compression of a text file, which its signature gives, or else its name's suffix. */
 enum TextCompression {
   GZIP(".gz", ".gzip"),
   ZSTD(".zst", ".zstd"),
@@ -27,10 +35,19 @@ enum TextCompression {
   DEFLATE(".deflate"),
   LZ4(".lz4"),
   SNAPPY(".snappy"),
-  // Refused by name, instead of being read as invalid text.
+  // The frame formats of the command-line tools.
+  LZ4_FRAMED(".lz4"),
+  SNAPPY_FRAMED(".sz"),
   XZ(".xz"),
+  // Refused, instead of being read as invalid text.
   ZIP(".zip"),
   NONE("");
+
+  /** The bytes that {@link #detectCompression} needs. */
+  static final int SIGNATURE_BYTES = 12;
+
+  /** The largest dictionary of xz's presets is 64 MiB. */
+  private static final int MAX_XZ_MEMORY_KIB = 72 << 10;
 
   private static final int GZIP_BUFFER_BYTES = 64 * 1024;
 
@@ -57,6 +74,24 @@ enum TextCompression {
         .orElse(NONE);
   }
 
+  /** Hadoop's codecs have no signature, and that of zlib can be the start of a text. */
+  static TextCompression detectCompression(String uri, byte[] signature) {
+    try {
+      return switch (CompressorStreamFactory.detect(new ByteArrayInputStream(signature))) {
+        case CompressorStreamFactory.GZIP -> GZIP;
+        case CompressorStreamFactory.ZSTANDARD -> ZSTD;
+        case CompressorStreamFactory.BZIP2 -> BZIP2;
+        case CompressorStreamFactory.LZ4_FRAMED -> LZ4_FRAMED;
+        case CompressorStreamFactory.SNAPPY_FRAMED -> SNAPPY_FRAMED;
+        case CompressorStreamFactory.XZ -> XZ;
+        case CompressorStreamFactory.DEFLATE -> ofFile(uri) == NONE ? NONE : DEFLATE;
+        default -> ofFile(uri);
+      };
+    } catch (CompressorException _) {
+      return ZipArchiveInputStream.matches(signature, signature.length) ? ZIP : ofFile(uri);
+    }
+  }
+
   String getSuffix() {
     return suffix;
   }
@@ -75,9 +110,10 @@ enum TextCompression {
           new CheckedInputStream(
               new SnappyHadoopStreams(false, HADOOP_BUFFER_BYTES)
                   .createInputStream(checkHadoopFraming(input)));
-      case XZ, ZIP ->
-          throw new IOException(
-              suffix + " is not supported; expected .gz, .zst, .bz2, .deflate, .lz4 or .snappy");
+      case LZ4_FRAMED -> new ConcatenatedInputStream(input, FramedLZ4CompressorInputStream::new);
+      case SNAPPY_FRAMED -> new FramedSnappyCompressorInputStream(new BufferedInputStream(input));
+      case XZ -> new XZInputStream(new BufferedInputStream(input), MAX_XZ_MEMORY_KIB);
+      case ZIP -> throw new IOException(".zip is not supported, because it is an archive; extract its files");
       case NONE -> input;
     };
   }

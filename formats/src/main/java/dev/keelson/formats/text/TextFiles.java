@@ -1,5 +1,10 @@
 package dev.keelson.formats.text;
 
+import org.apache.commons.io.IOUtils;
+import java.io.PushbackInputStream;
+import java.nio.ByteBuffer;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.Cache;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Utf8;
@@ -36,6 +41,14 @@ public final class TextFiles {
 
   private static final int ESTIMATED_RECORD_BYTES = 100;
   private static final int ESTIMATED_COMPRESSION_RATIO = 5;
+
+  private static final int MAX_CACHED_FILE_COUNT = 4096;
+
+  private record FileKey(String uri, long length) {}
+
+  /** A read from the start of a file refreshes its entry, and needs no request of its own. */
+  private final Cache<FileKey, TextCompression> compressions =
+      CacheBuilder.newBuilder().maximumSize(MAX_CACHED_FILE_COUNT).build();
 
   private final ObjectStore store;
   private final Charset charset;
@@ -74,9 +87,12 @@ public final class TextFiles {
     return TextCompression.ofFile(name) == TextCompression.ofFile(otherName);
   }
 
-  /** Returns byte ranges. A range has the records that start in it. */
+  /**
+   * Returns byte ranges, without I/O. A range has the records that start in it, but the first has
+   * all if a reader finds that the file is not {@linkplain #isSplittable splittable}.
+   */
   public List<FileRange> listRanges(ObjectMetadata file) {
-    if (file.length() > 0 && !isSplittable(file)) {
+    if (file.length() > 0 && !mayBeSplittable(file)) {
       long byteCount = ESTIMATED_COMPRESSION_RATIO * file.length();
       return List.of(
           new FileRange(
@@ -92,20 +108,43 @@ public final class TextFiles {
     return ranges;
   }
 
-  public boolean isSplittable(ObjectMetadata file) {
+  private boolean mayBeSplittable(ObjectMetadata file) {
     return TextCompression.ofFile(file.uri()) == TextCompression.NONE && charset.equals(UTF_8);
+  }
+
+  /** Returns whether the stored bytes are the text. It may read the file's signature. */
+  public boolean isSplittable(ObjectMetadata file) {
+    if (!mayBeSplittable(file)) {
+      return false;
+    }
+    TextCompression compression = compressions.getIfPresent(new FileKey(file.uri(), file.length()));
+    if (compression == null) {
+      byte[] signature = new byte[(int) Math.min(file.length(), TextCompression.SIGNATURE_BYTES)];
+      store.readRange(file, 0, ByteBuffer.wrap(signature));
+      compression = detectCompression(file, signature);
+    }
+    return compression == TextCompression.NONE;
+  }
+
+  private TextCompression detectCompression(ObjectMetadata file, byte[] signature) {
+    TextCompression compression = TextCompression.detectCompression(file.uri(), signature);
+    compressions.put(new FileKey(file.uri(), file.length()), compression);
+    return compression;
   }
 
   /**
    * Opens the text from {@code position}. The caller expects to read it up to {@code expectedEnd}.
    */
   public TextInput openFile(ObjectMetadata file, long position, long expectedEnd) {
-    if (isSplittable(file)) {
+    if (position > 0 && isSplittable(file)) {
       return new TextInput(openBytes(file, position, expectedEnd), position, maxRecordBytes);
     }
+    PushbackInputStream bytes =
+        new PushbackInputStream(openBytes(file, 0, expectedEnd), TextCompression.SIGNATURE_BYTES);
     try {
-      InputStream text =
-          TextCompression.ofFile(file.uri()).decompress(openBytes(file, 0, expectedEnd));
+      byte[] signature = bytes.readNBytes(TextCompression.SIGNATURE_BYTES);
+      bytes.unread(signature);
+      InputStream text = detectCompression(file, signature).decompress(bytes);
       if (!charset.equals(UTF_8)) {
         BOMInputStream marked =
             BOMInputStream.builder().setInputStream(text).setInclude(true).get();
@@ -120,9 +159,18 @@ public final class TextFiles {
       text.skipNBytes(position);
       return new TextInput(text, position, maxRecordBytes);
     } catch (IOException e) {
+      IOUtils.closeQuietly(bytes);
       throw new KeelsonException(
           ErrorCode.MALFORMED_INPUT, "Cannot decompress %s: %s".formatted(file.uri(), e), e);
     }
+  }
+
+  /**
+   * Returns the position in the text before which the records of {@code read} start, or 0 if it has
+   * none because its file is compressed.
+   */
+  public long getEndPosition(FileRead read) {
+    return isSplittable(read.file()) ? read.end() : read.start() == 0 ? Long.MAX_VALUE : 0;
   }
 
   /** Returns whether the text has nothing but a byte order mark and whitespace. */

@@ -140,6 +140,17 @@ public final class TextInput implements AutoCloseable {
     offset = Math.min(findLineEnd() + 1, limit);
   }
 
+  /** Like {@link #skipLine}, for a line of any length. It may stop at or after {@code maxPosition}. */
+  public void skipLongLine(long maxPosition) {
+    while (getPosition() < maxPosition && hasBytes()) {
+      int end = ByteSearch.findByte(buffer, offset, limit, (byte) '\n');
+      offset = Math.min(end + 1, limit);
+      if (end < limit) {
+        return;
+      }
+    }
+  }
+
   public void skipByteOrderMark() {
     if (getPosition() == 0
         && hasBytes()

@@ -1,5 +1,7 @@
 package dev.keelson.connectors.file.fingerprint;
 
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
 import dev.keelson.formats.text.TextFiles;
 import dev.keelson.formats.text.TextInput;
 import dev.keelson.storage.ObjectMetadata;
@@ -17,7 +19,15 @@ public record ListedFile(String name, ObjectMetadata metadata, String identity, 
 
   /** Returns whether the stored bytes are the text, without compression or another encoding. */
   public boolean isPlainText() {
-    return files.isSplittable(metadata);
+    try {
+      return files.isSplittable(metadata.allowAppends());
+    } catch (KeelsonException e) {
+      if (e.getErrorCode() != ErrorCode.INPUT_CHANGED) {
+        throw e;
+      }
+      // Every read of this version fails too, so the answer decides nothing.
+      return true;
+    }
   }
 
   /** Returns whether a read succeeds although the file has changed since the listing. */

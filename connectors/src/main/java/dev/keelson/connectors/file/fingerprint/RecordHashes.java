@@ -1,5 +1,6 @@
 package dev.keelson.connectors.file.fingerprint;
 
+import dev.keelson.formats.json.AdjacentObjects;
 import com.google.common.hash.Hashing;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.formats.json.JsonDecoder;
@@ -70,12 +71,12 @@ public final class RecordHashes {
     return records;
   }
 
-  /** Returns whether a line without a line feed is blank or a JSON object. It needs padding. */
+  /** Returns whether a line without a line feed is blank or JSON objects. It needs padding. */
   public static boolean isCompleteRecord(byte[] paddedBytes, int start, int end) {
     try {
       int recordStart = findRecordStart(paddedBytes, start, end);
       if (recordStart < end) {
-        new JsonDecoder(List.of()).decodeRecord(paddedBytes, recordStart, end);
+        new JsonDecoder(List.of()).decodeRecord(paddedBytes, AdjacentObjects.findLastStart(paddedBytes, recordStart, end), end);
       }
       return true;
     } catch (KeelsonException e) {
