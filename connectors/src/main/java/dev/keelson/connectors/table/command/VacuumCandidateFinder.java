@@ -58,6 +58,10 @@ final class VacuumCandidateFinder implements AutoCloseable {
     }
     snapshot.checkWritable();
     long cutoffMillis = target.computeVacuumCutoffMillis(snapshot, startMillis);
+    if (cutoffMillis == Long.MAX_VALUE) {
+      // The erasure follows the job's commit, when the job can no longer fail.
+      target.getStore().checkErasure(target.getTableUri());
+    }
     // The committer handles the files that have a tombstone.
     snapshot.forEachEntry(
         action -> {

@@ -180,10 +180,12 @@ public final class TableCommitter implements SinkCommitter {
   @Override
   public List<String> deleteExpiredFiles(SinkCommit commit) {
     try (TableLog vacuumLog = target.openLog()) {
-      List<String> warnings = new VacuumDeletion(target, vacuumLog).deleteFiles(commit);
+      VacuumDeletion deletion = new VacuumDeletion(target, vacuumLog);
+      List<String> warnings = deletion.deleteFiles(commit);
       // The expired history has the statistics of the deleted files.
       var _ = log.refreshSnapshot();
       logWriter.expireHistory(target.getReaderCutoffMillis(), false);
+      deletion.eraseOldVersions();
       return warnings;
     } catch (KeelsonException e) {
       // The job has committed, so it cannot fail, and would repeat a permanent error forever.

@@ -1,5 +1,6 @@
 package dev.keelson.connectors.table.publish;
 
+import java.util.HashSet;
 import com.google.protobuf.ByteString;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
@@ -34,6 +35,12 @@ final class VacuumDeletion {
   private final Set<String> retainingJobIds = new TreeSet<>();
   private long pinnedFileCount;
 
+  /** Is present if the retention is zero. */
+  private Optional<Predicate<String>> isTableFile = Optional.empty();
+
+  /** The deleted files that the log has named, and whose paths do not show that they are the table's. */
+  private final Set<String> foreignUris = new HashSet<>();
+
   /** Loads an earlier version into {@code log}. */
   VacuumDeletion(TableTarget target, TableLog log) {
     this.target = target;
@@ -52,6 +59,9 @@ final class VacuumDeletion {
     TableSnapshot snapshot =
         log.loadVersion(marker.version()).orElseThrow(this::createLostCommitError);
     long cutoffMillis = target.computeVacuumCutoffMillis(snapshot, marker.timeMillis());
+    if (cutoffMillis == Long.MAX_VALUE) {
+      isTableFile = Optional.of(target.format().createTableFileFilter(snapshot));
+    }
     Predicate<FileEntry> isExpired =
         entry -> !entry.isAdd() && entry.getDeletionMillis() <= cutoffMillis;
     Predicate<FileEntry> isDeleted =
@@ -61,7 +71,7 @@ final class VacuumDeletion {
       snapshot.forEachEntry(
           entry -> {
             if (isDeleted.test(entry)) {
-              entry.listUris().forEach(deleter::deleteFile);
+              entry.listUris().forEach(uri -> deleteFile(uri, deleter));
             } else if (isExpired.test(entry)) {
               pinnedFileCount++;
             }
@@ -111,7 +121,37 @@ final class VacuumDeletion {
     } else if (removalMillis > pinCutoffMillis) {
       pinnedFileCount++;
     } else {
-      deleter.deleteFile(uri);
+      deleteFile(uri, deleter);
+    }
+  }
+
+  private void deleteFile(String uri, ExpiredFileDeleter deleter) {
+    if (deleter.isDeletable(uri) && isTableFile.filter(filter -> !filter.test(uri)).isPresent()) {
+      foreignUris.add(uri);
+    }
+    deleter.deleteFile(uri);
+  }
+
+  /**
+   * Without a retention, erases what a bucket with versioning keeps of the deleted data and log
+   * files, also of those that an earlier cleanup has deleted. It follows {@link #deleteFiles}. The
+   * old version of a file that the table still needs may be its only copy, so it stays.
+   */
+  void eraseOldVersions() {
+    if (!(isTableFile.orElse(null) instanceof Predicate<String> filter)) {
+      return;
+    }
+    var _ = log.refreshSnapshot();
+    String metadataPrefix = target.format().getMetadataDirectoryUri() + "/";
+    try (ExpiredFileDeleter deleter = new ExpiredFileDeleter(target, log)) {
+      deleter.retainFiles(_ -> true);
+      target
+          .getStore()
+          .eraseOldVersions(
+              target.getTableUri(),
+              uri ->
+                  uri.startsWith(metadataPrefix)
+                      || (deleter.isDeletable(uri) && (foreignUris.contains(uri) || filter.test(uri))));
     }
   }
 
