@@ -164,6 +164,9 @@ public interface Connector {
    */
   default void validateSubmittedSink(SinkDefinition sink) {}
 
+  /** Like {@link #validateSubmittedSink}, for a table that is read. */
+  default void validateSubmittedSource(TableDefinition table) {}
+
   /**
    * Returns {@link TableSink#resolveWrittenIdentities} for a table that is written. This may ask
    * the server. The default suits tables that have a path, or store nothing.

@@ -1,5 +1,6 @@
 package dev.keelson.connectors.kafka;
 
+import dev.keelson.connectors.kafka.metadata.BypassedProperties;
 import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Maps;
@@ -316,18 +317,12 @@ public sealed class KafkaConnector implements Connector permits UpsertKafkaConne
           "The upsert into table %s omits column %s, but a Kafka record replaces the whole row, so the column would lose its value. Write every column; write NULL to clear one"
               .formatted(table.getName(), table.getColumns(sink.getOmittedColumns(0)).getName()));
     }
-    for (String key :
-        List.of(
-            "properties.partitioner.class",
-            "properties.partitioner.ignore.keys",
-            "properties.interceptor.classes")) {
-      if (!table.getOptionsOrDefault(key, "false").equals("false")) {
-        throw new KeelsonException(
-            ErrorCode.INVALID_OPTION,
-            "Option '%s' of table %s would have no effect, because Keelson chooses each record's partition and builds the batches; remove it"
-                .formatted(key, table.getName()));
-      }
-    }
+    BypassedProperties.checkProperties(table);
+  }
+
+  @Override
+  public void validateSubmittedSource(TableDefinition table) {
+    BypassedProperties.checkProperties(table);
   }
 
   private static TableSource parseSource(

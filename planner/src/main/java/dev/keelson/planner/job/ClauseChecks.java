@@ -57,6 +57,12 @@ record ClauseChecks(ScriptAnalysis analysis, LogicalPlan plan) {
     for (SinkDefinition sink : analysis.getWrites().getSinks()) {
       checks.add(() -> Connectors.getConnector(sink.getTable()).validateSubmittedSink(sink));
     }
+    for (LogicalNode node : plan.listNodes()) {
+      TableDefinition table = node.getOperator().getScan().getTable();
+      if (analysis.getScans().getSource(node) != null && Connectors.hasConnector(table)) {
+        checks.add(() -> Connectors.getConnector(table).validateSubmittedSource(table));
+      }
+    }
     if (isStream) {
       for (KeelsonException error : analysis.getStreamFindings().getErrors()) {
         checks.add(

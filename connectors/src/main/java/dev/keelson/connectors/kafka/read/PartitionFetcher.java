@@ -48,7 +48,7 @@ final class PartitionFetcher implements AutoCloseable {
   private static final int MIN_THROTTLED_FETCH_BYTES = 32 << 10;
   private static final int MAX_THROTTLED_FETCH_BYTES = 1 << 20;
   private static final long LOG_END_INTERVAL_NANOS = Duration.ofMillis(200).toNanos();
-  private static final long RETRY_BACKOFF_NANOS = Duration.ofMillis(100).toNanos();
+  private static final long MAX_POLL_NANOS = Duration.ofMillis(100).toNanos();
   private static final long SILENCE_TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
   private static final short FIRST_VERSION_WITH_LAST_FETCHED_EPOCH = 12;
   static final short LAST_VERSION_WITH_TOPIC_NAMES = 12;
@@ -218,7 +218,7 @@ final class PartitionFetcher implements AutoCloseable {
         sendRequests();
         long waitNanos =
             fetched.isEmpty() && !isPollInterrupted.get()
-                ? Math.clamp(deadlineNanos - System.nanoTime(), 0, RETRY_BACKOFF_NANOS)
+                ? Math.clamp(deadlineNanos - System.nanoTime(), 0, MAX_POLL_NANOS)
                 : 0;
         client.pollNetwork(Math.ceilDiv(waitNanos, TimeUnit.MILLISECONDS.toNanos(1)));
         brokers.values().forEach(this::handleResponse);
@@ -455,7 +455,7 @@ final class PartitionFetcher implements AutoCloseable {
     }
     if (needsRetry) {
       client.getMetadata().requestUpdate(false);
-      broker.retryNanos = System.nanoTime() + (broker.isIdle ? RETRY_BACKOFF_NANOS : 0);
+      broker.retryNanos = System.nanoTime() + (broker.isIdle ? TimeUnit.MILLISECONDS.toNanos(configuration.getLong(ConsumerConfig.RETRY_BACKOFF_MS_CONFIG)) : 0);
     }
     if (response.hasResponse()) {
       followQuota(broker, requestedPartitions, response.responseBody().throttleTimeMs());
