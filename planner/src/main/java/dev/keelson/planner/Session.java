@@ -2,17 +2,18 @@ package dev.keelson.planner;
 
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
-import dev.keelson.spi.Connectors;
-import java.nio.file.Path;
 import dev.keelson.planner.access.Users;
 import dev.keelson.protocol.client.UserIdentity;
+import dev.keelson.spi.Connectors;
+import java.nio.file.Path;
 import java.util.Map;
 
 /**
  * The client's settings, which apply to a whole script.
  *
  * @param options the client's {@code -D} arguments: job options and values of {@code ${key}}
- * @param baseDirectory the absolute path against which relative paths are resolved; empty if the client has none, as the web UI
+ * @param baseDirectory the absolute path against which relative paths are resolved; empty if the
+ *     client has none, as the web UI
  * @param user the submitter, whose grants the planner checks
  */
 public record Session(Map<String, String> options, String baseDirectory, UserIdentity user) {
@@ -25,7 +26,9 @@ public record Session(Map<String, String> options, String baseDirectory, UserIde
     this(options, baseDirectory, Users.UNNAMED);
   }
 
-  /** Returns the directory against which {@code location} is resolved, or throws if it lacks one. */
+  /**
+   * Returns the directory against which {@code location} is resolved, or throws if it lacks one.
+   */
   public Path getBaseDirectory(String location) {
     if (baseDirectory.isEmpty() && Connectors.isRelativePath(location)) {
       throw new KeelsonException(

@@ -31,6 +31,12 @@ public final class ChangePosition {
   /** As {@link #MISSING_VALUE}, where the database's row may have a value that was not logged. */
   public static final int UNVERIFIED_MISSING_VALUE = 1;
 
+  /**
+   * Ends the order key of a database that may give several changes of one key the same position, as
+   * MySQL does in a compressed transaction. Other order keys end with 0 or 1.
+   */
+  public static final byte SHARED_POSITION = 2;
+
   private static final byte MARKER = -1;
   private static final int DIGEST_BYTES = 2 * Integer.BYTES;
 
@@ -96,6 +102,11 @@ public final class ChangePosition {
 
   public boolean hasSuffix() {
     return keyEnd != end;
+  }
+
+  /** Returns whether another change can have an equal position without being a repetition. */
+  public boolean mayBeShared() {
+    return !isEmpty() && data[keyEnd - 1] == SHARED_POSITION;
   }
 
   public boolean hasFlag(int flag) {

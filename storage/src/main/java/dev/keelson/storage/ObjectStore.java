@@ -67,12 +67,14 @@ public interface ObjectStore {
     uris.forEach(this::deleteObject);
   }
 
-  /** Throws if the store keeps deleted objects below {@code directoryUri}, and cannot erase them. */
+  /**
+   * Throws if the store keeps deleted objects below {@code directoryUri}, and cannot erase them.
+   */
   default void checkErasure(String directoryUri) {}
 
   /**
-   * Erases what the store keeps of the deleted and replaced objects below {@code directoryUri} whose
-   * URIs match {@code isErased}. It changes no current object.
+   * Erases what the store keeps of the deleted and replaced objects below {@code directoryUri}
+   * whose URIs match {@code isErased}. It changes no current object.
    */
   default void eraseOldVersions(String directoryUri, Predicate<String> isErased) {}
 

@@ -36,7 +36,9 @@ record S3Deletions(S3Client client) {
             .values()) {
       deleteVersions(
           locations.getFirst().bucket(),
-          locations.stream().map(location -> ObjectIdentifier.builder().key(location.key()).build()).toList());
+          locations.stream()
+              .map(location -> ObjectIdentifier.builder().key(location.key()).build())
+              .toList());
     }
   }
 
@@ -93,7 +95,10 @@ record S3Deletions(S3Client client) {
       int keyCount = errors.size();
       // A server need not repeat the version in its error.
       Set<String> failedKeys = errors.stream().map(S3Error::key).collect(Collectors.toSet());
-      errors = requestDeletion(bucket, objects.stream().filter(object -> failedKeys.contains(object.key())).toList());
+      errors =
+          requestDeletion(
+              bucket,
+              objects.stream().filter(object -> failedKeys.contains(object.key())).toList());
       if (errors.size() < keyCount) {
         lastProgressNanos = System.nanoTime();
         retryIndex = 0;

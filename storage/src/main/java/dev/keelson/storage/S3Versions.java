@@ -27,7 +27,8 @@ record S3Versions(S3Client client, ObjectStore store) {
 
   private boolean canListVersions(S3Location directory) {
     try {
-      var _ = listPage(directory, createRequest(directory, directory.getDirectoryPrefix()).maxKeys(1));
+      var _ =
+          listPage(directory, createRequest(directory, directory.getDirectoryPrefix()).maxKeys(1));
       return true;
     } catch (KeelsonException e) {
       if (isTransient(e)) {
@@ -38,10 +39,12 @@ record S3Versions(S3Client client, ObjectStore store) {
   }
 
   private static boolean isTransient(KeelsonException error) {
-    return error.getErrorCode() == ErrorCode.SERVICE_UNAVAILABLE || error.getErrorCode() == ErrorCode.CANCELLED;
+    return error.getErrorCode() == ErrorCode.SERVICE_UNAVAILABLE
+        || error.getErrorCode() == ErrorCode.CANCELLED;
   }
 
-  private static ListObjectVersionsRequest.Builder createRequest(S3Location directory, String prefix) {
+  private static ListObjectVersionsRequest.Builder createRequest(
+      S3Location directory, String prefix) {
     return ListObjectVersionsRequest.builder().bucket(directory.bucket()).prefix(prefix);
   }
 
@@ -52,14 +55,17 @@ record S3Versions(S3Client client, ObjectStore store) {
   private boolean probeVersioning(S3Location directory) {
     S3Location probe =
         new S3Location(
-            directory.bucket(), directory.getDirectoryPrefix() + ".keelson-probe-" + UUID.randomUUID());
+            directory.bucket(),
+            directory.getDirectoryPrefix() + ".keelson-probe-" + UUID.randomUUID());
     store.writeObject(probe.getUri(), new byte[] {1});
     boolean hasVersioning =
         Boolean.TRUE.equals(
             probe
                 .executeRequest(
                     "delete",
-                    () -> client.deleteObject(request -> request.bucket(probe.bucket()).key(probe.key())))
+                    () ->
+                        client.deleteObject(
+                            request -> request.bucket(probe.bucket()).key(probe.key())))
                 .deleteMarker());
     if (hasVersioning) {
       eraseVersions(directory, probe.key(), _ -> true);
@@ -78,8 +84,14 @@ record S3Versions(S3Client client, ObjectStore store) {
                 .filter(
                     version ->
                         !version.isLatest()
-                            && isErased.test(new S3Location(directory.bucket(), version.key()).getUri()))
-                .map(version -> ObjectIdentifier.builder().key(version.key()).versionId(version.versionId()).build())
+                            && isErased.test(
+                                new S3Location(directory.bucket(), version.key()).getUri()))
+                .map(
+                    version ->
+                        ObjectIdentifier.builder()
+                            .key(version.key())
+                            .versionId(version.versionId())
+                            .build())
                 .toList();
         request.keyMarker(page.nextKeyMarker()).versionIdMarker(page.nextVersionIdMarker());
         page = Boolean.TRUE.equals(page.isTruncated()) ? listPage(directory, request) : null;
@@ -97,7 +109,9 @@ record S3Versions(S3Client client, ObjectStore store) {
     }
   }
 
-  private ListObjectVersionsResponse listPage(S3Location directory, ListObjectVersionsRequest.Builder request) {
-    return directory.executeRequest("list the versions in", () -> client.listObjectVersions(request.build()));
+  private ListObjectVersionsResponse listPage(
+      S3Location directory, ListObjectVersionsRequest.Builder request) {
+    return directory.executeRequest(
+        "list the versions in", () -> client.listObjectVersions(request.build()));
   }
 }

@@ -36,7 +36,8 @@ class S3VersionsTest {
             .endpointOverride(server.getEndpoint())
             .forcePathStyle(true)
             .region(Region.of(MinioServer.REGION))
-            .credentialsProvider(() -> AwsBasicCredentials.create(MinioServer.ACCESS_KEY, MinioServer.SECRET_KEY))
+            .credentialsProvider(
+                () -> AwsBasicCredentials.create(MinioServer.ACCESS_KEY, MinioServer.SECRET_KEY))
             .build();
   }
 
@@ -57,7 +58,9 @@ class S3VersionsTest {
     setVersioning(bucket, BucketVersioningStatus.ENABLED);
     // The versions and delete markers fill more than a page.
     List<String> erasedUris =
-        IntStream.range(0, isEnabled ? 520 : 2).mapToObj(index -> root + "table/a b+" + index).toList();
+        IntStream.range(0, isEnabled ? 520 : 2)
+            .mapToObj(index -> root + "table/a b+" + index)
+            .toList();
     erasedUris.parallelStream().forEach(uri -> store.writeObject(uri, new byte[] {1}));
     for (String key : List.of("table/live", "table/live", "table/kept", "table2/other")) {
       store.writeObject(root + key, new byte[] {2});
@@ -71,7 +74,9 @@ class S3VersionsTest {
     assertThat(client.listObjectVersionsPaginator(request -> request.bucket(bucket)).versions())
         .map(ObjectVersion::key)
         .containsExactly("table/kept", "table/live", "table2/other");
-    assertThat(store.listObjects(root + "table")).map(ObjectMetadata::uri).containsExactly(root + "table/live");
+    assertThat(store.listObjects(root + "table"))
+        .map(ObjectMetadata::uri)
+        .containsExactly(root + "table/live");
   }
 
   @Test
@@ -84,7 +89,13 @@ class S3VersionsTest {
                 .objectLockConfiguration(
                     lock ->
                         lock.objectLockEnabled("Enabled")
-                            .rule(rule -> rule.defaultRetention(retention -> retention.mode(ObjectLockRetentionMode.GOVERNANCE).days(1)))));
+                            .rule(
+                                rule ->
+                                    rule.defaultRetention(
+                                        retention ->
+                                            retention
+                                                .mode(ObjectLockRetentionMode.GOVERNANCE)
+                                                .days(1)))));
 
     store.checkErasure("s3://" + MinioServer.BUCKET + "/table");
 
@@ -98,6 +109,9 @@ class S3VersionsTest {
 
   private static void setVersioning(String bucket, BucketVersioningStatus status) {
     client.putBucketVersioning(
-        request -> request.bucket(bucket).versioningConfiguration(versioning -> versioning.status(status)));
+        request ->
+            request
+                .bucket(bucket)
+                .versioningConfiguration(versioning -> versioning.status(status)));
   }
 }

@@ -648,14 +648,19 @@ class NamedUserTest {
   @Test
   void hidesMessagesFromViewerToken() throws IOException {
     String jobId =
-        operator.client().submitJob(SubmitJobRequest.forScript(
-            "CREATE TEMPORARY TABLE ids WITH ('connector' = 'range', 'end' = '1'); SELECT CAST('account-' || id AS INT) FROM ids"));
-    assertThat(operator.client().waitForJob(jobId, _ -> {}).error().message()).contains("account-0");
+        operator
+            .client()
+            .submitJob(
+                SubmitJobRequest.forScript(
+                    "CREATE TEMPORARY TABLE ids WITH ('connector' = 'range', 'end' = '1'); SELECT CAST('account-' || id AS INT) FROM ids"));
+    assertThat(operator.client().waitForJob(jobId, _ -> {}).error().message())
+        .contains("account-0");
     String token = cluster.getLocalCluster().getCredentials().findViewerToken().orElseThrow();
 
     try (KeelsonClient viewer = createRunner(token).client()) {
       assertThat(viewer.getJob(jobId).error().code()).isEqualTo("INVALID_CAST");
-      assertThat(List.of(viewer.getJob(jobId), viewer.getJobLog(jobId), viewer.listJobs()).toString())
+      assertThat(
+              List.of(viewer.getJob(jobId), viewer.getJobLog(jobId), viewer.listJobs()).toString())
           .doesNotContain("account-0");
       assertThat(viewer.searchJobs("account-0", JobState.FAILED).jobs()).isEmpty();
     }

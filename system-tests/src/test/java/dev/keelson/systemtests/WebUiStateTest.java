@@ -1,7 +1,5 @@
 package dev.keelson.systemtests;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static dev.keelson.systemtests.harness.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -25,6 +23,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.openqa.selenium.Dimension;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.interactions.Actions;
@@ -146,7 +146,8 @@ class WebUiStateTest {
   void scriptWithLostResponsesRunsOnceAlsoAfterAReload() throws Exception {
     cluster.getRunner().runJob(SubmitJobRequest.forScript("CREATE TABLE s.retries (k INT)"));
     browser.openEditor();
-    browser.stubResponses("/jobs$", "original(url, options).then(() => Promise.reject(new TypeError('lost')))");
+    browser.stubResponses(
+        "/jobs$", "original(url, options).then(() => Promise.reject(new TypeError('lost')))");
     skipRetryTimeout();
     browser.findElement("#script").sendKeys("INSERT INTO s.retries VALUES (1)");
     browser.clickButton("Run");
@@ -161,7 +162,11 @@ class WebUiStateTest {
     assertThat(cluster.getRunner().runQuery("TABLE s.retries")).hasSize(1);
     String firstJobId = browser.listTexts(".controls a").getFirst();
     browser.clickButton("Run");
-    waitUntil("a confirmed script runs again", () -> browser.countElements(".badge.SUCCEEDED") == 1 && !browser.listTexts(".controls a").contains(firstJobId));
+    waitUntil(
+        "a confirmed script runs again",
+        () ->
+            browser.countElements(".badge.SUCCEEDED") == 1
+                && !browser.listTexts(".controls a").contains(firstJobId));
     assertThat(cluster.getRunner().runQuery("TABLE s.retries")).hasSize(2);
   }
 
@@ -180,7 +185,11 @@ class WebUiStateTest {
 
     browser.clickButton("Run");
 
-    waitUntil("the refusal is shown", () -> browser.listTexts(".alert").toString().contains("missing_table") && browser.countElements(".alert.ERROR") == 1);
+    waitUntil(
+        "the refusal is shown",
+        () ->
+            browser.listTexts(".alert").toString().contains("missing_table")
+                && browser.countElements(".alert.ERROR") == 1);
     assertThat(browser.countElements(".alert.WARN")).isZero();
   }
 
@@ -188,7 +197,10 @@ class WebUiStateTest {
   void showsOnlyTheStateOfTheScriptInTheEditor() throws Exception {
     cluster.getRunner().runJob(SubmitJobRequest.forScript("CREATE TABLE s.described (weight INT)"));
     browser.openEditor();
-    browser.findElement("#script").sendKeys("CREATE TEMPORARY TABLE ids WITH ('connector' = 'range', 'end' = '10000000000000'); SELECT MAX(HASH64(id)) FROM ids");
+    browser
+        .findElement("#script")
+        .sendKeys(
+            "CREATE TEMPORARY TABLE ids WITH ('connector' = 'range', 'end' = '10000000000000'); SELECT MAX(HASH64(id)) FROM ids");
     browser.clickButton("Run");
     browser.waitForText("RUNNING");
     browser.clickButton("s.described");

@@ -1,7 +1,5 @@
 package dev.keelson.systemtests;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static dev.keelson.systemtests.harness.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -26,6 +24,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.WebElement;
 
@@ -172,7 +172,8 @@ class WebUiTest {
     try {
       browser.clickButton("Cancel");
       waitUntil("the job is cancelled", () -> browser.countElements(".badge.CANCELLED") == 1);
-      waitUntil("the command is confirmed", () -> browser.countElements("#command-alerts .alert") == 0);
+      waitUntil(
+          "the command is confirmed", () -> browser.countElements("#command-alerts .alert") == 0);
     } finally {
       cluster.resumeNodes(List.of(leaderId));
       client.cancelJob(jobId);

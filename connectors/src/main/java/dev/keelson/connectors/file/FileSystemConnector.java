@@ -1,6 +1,5 @@
 package dev.keelson.connectors.file;
 
-import dev.keelson.formats.parquet.PlainFileCheck;
 import com.google.common.collect.Lists;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
@@ -20,6 +19,7 @@ import dev.keelson.formats.csv.CsvFormat;
 import dev.keelson.formats.json.JsonFormat;
 import dev.keelson.formats.json.JsonLinesFormat;
 import dev.keelson.formats.parquet.ParquetFormat;
+import dev.keelson.formats.parquet.PlainFileCheck;
 import dev.keelson.formats.text.TextFiles;
 import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.SinkDefinition;
@@ -268,7 +268,10 @@ public final class FileSystemConnector implements Connector {
                   : TableLayout.createLayout(table).getStoredColumns());
       case "json" ->
           new JsonLinesFormat(store, options, TypeCodec.decodeFields(table.getColumnsList()));
-      default -> ParquetFormat.createFormat(store, options).withFileCheck(new PlainFileCheck(options, TypeCodec.decodeFields(table.getColumnsList())));
+      default ->
+          ParquetFormat.createFormat(store, options)
+              .withFileCheck(
+                  new PlainFileCheck(options, TypeCodec.decodeFields(table.getColumnsList())));
     };
   }
 }

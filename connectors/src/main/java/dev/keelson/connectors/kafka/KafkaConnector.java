@@ -1,6 +1,5 @@
 package dev.keelson.connectors.kafka;
 
-import dev.keelson.connectors.kafka.metadata.BypassedProperties;
 import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Maps;
@@ -9,6 +8,7 @@ import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.encoding.Messages;
 import dev.keelson.connectors.kafka.metadata.BoundedScanOptions;
+import dev.keelson.connectors.kafka.metadata.BypassedProperties;
 import dev.keelson.connectors.kafka.metadata.KafkaTable;
 import dev.keelson.connectors.kafka.metadata.OffsetSelector;
 import dev.keelson.connectors.kafka.metadata.RecordLayout;

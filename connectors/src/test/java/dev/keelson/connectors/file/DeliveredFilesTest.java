@@ -3,6 +3,7 @@ package dev.keelson.connectors.file;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import dev.keelson.columnar.ColumnValues;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.Field;
@@ -10,14 +11,12 @@ import dev.keelson.connectors.TestTables;
 import dev.keelson.spi.TableSource;
 import dev.keelson.spi.read.ReaderStatus;
 import dev.keelson.spi.read.StreamReader;
-import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -46,15 +45,29 @@ class DeliveredFilesTest {
 
   @ParameterizedTest
   @CsvSource({
-    "gz, scans", "gz, scans.json", "gz, scans.zst", "zstd, scans", "bzip2, scans", "xz, scans",
-    "xz, scans.xz", "lz4-framed, scans.lz4", "snappy-framed, scans.snappy", "deflate, scans.gz"
+    "gz, scans",
+    "gz, scans.json",
+    "gz, scans.zst",
+    "zstd, scans",
+    "bzip2, scans",
+    "xz, scans",
+    "xz, scans.xz",
+    "lz4-framed, scans.lz4",
+    "snappy-framed, scans.snappy",
+    "deflate, scans.gz"
   })
   void readsCompressedFileUnderAnyName(String codec, String name) throws IOException {
     for (String format : List.of("csv", "json")) {
       String template = format.equals("csv") ? "%d\n" : "{\"id\":%d}";
       try (OutputStream output =
-          new CompressorStreamFactory().createCompressorOutputStream(codec, Files.newOutputStream(directory.resolve(name)))) {
-        output.write(LongStream.range(0, 50).mapToObj(template::formatted).collect(Collectors.joining()).getBytes(UTF_8));
+          new CompressorStreamFactory()
+              .createCompressorOutputStream(
+                  codec, Files.newOutputStream(directory.resolve(name)))) {
+        output.write(
+            LongStream.range(0, 50)
+                .mapToObj(template::formatted)
+                .collect(Collectors.joining())
+                .getBytes(UTF_8));
       }
 
       assertThat(readIds(format)).isEqualTo(listIds(50));
@@ -72,26 +85,33 @@ class DeliveredFilesTest {
     GzipParameters parameters = new GzipParameters();
     parameters.setCompressionLevel(Deflater.NO_COMPRESSION);
     String template = format.equals("csv") ? "%d,%s\n" : "{\"id\":%d,\"text\":\"%s\"}\n";
-    try (OutputStream output = new GzipCompressorOutputStream(Files.newOutputStream(directory.resolve("scans")), parameters)) {
+    try (OutputStream output =
+        new GzipCompressorOutputStream(
+            Files.newOutputStream(directory.resolve("scans")), parameters)) {
       output.write((format.equals("csv") ? "id,text\n" : "").getBytes(UTF_8));
       for (int id = 0; id < 2000; id++) {
         output.write(template.formatted(id, "x".repeat(10_000)).getBytes(UTF_8));
       }
     }
 
-    assertThat(format.equals("csv") ? readIds(format, "csv.header", "true") : readIds(format)).isEqualTo(listIds(2000));
+    assertThat(format.equals("csv") ? readIds(format, "csv.header", "true") : readIds(format))
+        .isEqualTo(listIds(2000));
   }
 
   /** With a low probability of a line break, lines exceed the record limit and span ranges. */
   @ParameterizedTest
   @CsvSource({"0.5, 20000, 10", "0.001, 20000, 100", "0, 4000, 20000", "0.0005, 4000, 20000"})
-  void readsAdjacentObjects(double lineBreakProbability, int count, int maxTextLength) throws IOException {
+  void readsAdjacentObjects(double lineBreakProbability, int count, int maxTextLength)
+      throws IOException {
     Random random = new Random(count + maxTextLength);
     StringBuilder text = new StringBuilder();
     for (int id = 0; id < count; id++) {
-      String object = "{\"id\":%d,\"text\":\"}{%s\"}".formatted(id, "x".repeat(random.nextInt(maxTextLength)));
-      text.append(random.nextInt(10) == 0 ? "{\"schema\":null,\"payload\":%s}".formatted(object) : object);
-      text.append(random.nextDouble() < lineBreakProbability ? "\n" : random.nextInt(4) == 0 ? " " : "");
+      String object =
+          "{\"id\":%d,\"text\":\"}{%s\"}".formatted(id, "x".repeat(random.nextInt(maxTextLength)));
+      text.append(
+          random.nextInt(10) == 0 ? "{\"schema\":null,\"payload\":%s}".formatted(object) : object);
+      text.append(
+          random.nextDouble() < lineBreakProbability ? "\n" : random.nextInt(4) == 0 ? " " : "");
     }
     Files.writeString(directory.resolve("scans"), text);
 
@@ -114,20 +134,31 @@ class DeliveredFilesTest {
   }
 
   private List<List<Object>> readIds(String format, String... options) {
-    return new TestTables(directory).readRows(TestTables.defineFiles(COLUMNS, directory, format, options));
+    return new TestTables(directory)
+        .readRows(TestTables.defineFiles(COLUMNS, directory, format, options));
   }
 
   /** Runs one scan of a new reader of the monitored directory, from the last one's positions. */
   private List<List<Object>> readNewIds() {
     TableSource.Unbounded source =
         (TableSource.Unbounded)
-            new TestTables(directory).createSource(TestTables.defineFiles(COLUMNS, directory, "json", "source.monitor-interval", "1 h"));
+            new TestTables(directory)
+                .createSource(
+                    TestTables.defineFiles(
+                        COLUMNS, directory, "json", "source.monitor-interval", "1 h"));
     List<List<Object>> rows = new ArrayList<>();
     try (StreamReader reader =
-        source.openReader(new int[] {0}, 0, 1, Map.copyOf(positions), (_, offset, _, _) -> malformedOffsets.add(offset))) {
+        source.openReader(
+            new int[] {0},
+            0,
+            1,
+            Map.copyOf(positions),
+            (_, offset, _, _) -> malformedOffsets.add(offset))) {
       while (reader.pollStatus().completeTimeMillis() == ReaderStatus.UNKNOWN_TIME) {
         assertThat(Thread.interrupted()).isFalse();
-        reader.pollRecords(Duration.ofMillis(10), batch -> rows.addAll(ColumnValues.getRows(List.of(DataType.BIGINT), batch)));
+        reader.pollRecords(
+            Duration.ofMillis(10),
+            batch -> rows.addAll(ColumnValues.getRows(List.of(DataType.BIGINT), batch)));
       }
       positions.putAll(reader.getPositions());
     }

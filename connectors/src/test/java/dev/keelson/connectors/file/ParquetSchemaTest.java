@@ -1,8 +1,5 @@
 package dev.keelson.connectors.file;
 
-import java.sql.Statement;
-import java.sql.DriverManager;
-import java.sql.Connection;
 import static dev.keelson.connectors.TestTables.assertFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -38,7 +35,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.time.Duration;
 import java.time.Period;
 import java.util.ArrayList;
@@ -118,7 +118,8 @@ class ParquetSchemaTest {
         "false | 00000-0-8d5b2c1e-7f3a-4e9b-a1c2-3d4e5f607182 | FORMAT parquet",
         "false | a | FIELD_IDS 'auto'"
       })
-  void refusesDirectoryWithDataFileOfIcebergTable(boolean isIcebergFile, String name, String copyOptions) throws SQLException {
+  void refusesDirectoryWithDataFileOfIcebergTable(
+      boolean isIcebergFile, String name, String copyOptions) throws SQLException {
     Path file = directory.resolve(name + ".parquet");
     try (Connection connection = DriverManager.getConnection("jdbc:duckdb:");
         Statement statement = connection.createStatement()) {
@@ -132,7 +133,11 @@ class ParquetSchemaTest {
       assertThat(readText()).isEqualTo("[[1]]");
     }
     assertThat(tables.readRows(TestTables.defineFiles(List.of(), file, "parquet"))).hasSize(1);
-    assertThat(tables.readRows(TestTables.defineFiles(List.of(), directory, "parquet", "scan.on-iceberg-files", "read"))).hasSize(1);
+    assertThat(
+            tables.readRows(
+                TestTables.defineFiles(
+                    List.of(), directory, "parquet", "scan.on-iceberg-files", "read")))
+        .hasSize(1);
   }
 
   @Test

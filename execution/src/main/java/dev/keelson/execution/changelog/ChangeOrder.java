@@ -346,7 +346,8 @@ public final class ChangeOrder {
     if (logOrder < 0) {
       return timeMicros > logTimeMicros ? Verdict.REWOUND : outdatedVerdict;
     }
-    if (logOrder == 0) {
+    // The offsets order the changes that share a position. A repetition ends with the same row.
+    if (logOrder == 0 && (changesPartition || !position.mayBeShared() || followsSnapshotRow)) {
       return Verdict.SKIP;
     }
     if (changesPartition

@@ -387,8 +387,9 @@ final class DebeziumDecoder extends SequentialDecoder {
       sink.writeNull();
       return;
     }
-    // One update can be a deletion and an insertion with the same position.
-    position.writeByte(kind == Changelog.DELETION ? 0 : 1);
+    // One update of PostgreSQL can be a deletion and an insertion with the same LSN.
+    position.writeByte(
+        !ordersByLsn ? ChangePosition.SHARED_POSITION : kind == Changelog.DELETION ? 0 : 1);
     if (ordersByLsn && source.hasValue(bytes, SEQUENCE) && source.hasValue(bytes, TRANSACTION_ID)) {
       appendTransaction(bytes);
     }

@@ -1,6 +1,5 @@
 package dev.keelson.formats.event;
 
-import java.util.stream.IntStream;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.formats.RecordDecoder;
@@ -10,6 +9,7 @@ import dev.keelson.spi.read.ReaderStatus;
 import dev.keelson.spi.read.RecordLocation;
 import dev.keelson.spi.read.ScanConsumer;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /**
  * Passes records to a {@link RecordDecoder} in groups, emits full batches, reports malformed

@@ -127,7 +127,9 @@ public final class JsonDecoder implements RecordDecoder {
 
   /** A line with several objects is malformed as one record, so other lines cost no check. */
   private boolean hasAdjacentObjects(RecordGroup lines, RecordGroup rows) {
-    for (int index = 0; (index = rows.findMalformedRecord(index)) < rows.getRecordCount(); index++) {
+    for (int index = 0;
+        (index = rows.findMalformedRecord(index)) < rows.getRecordCount();
+        index++) {
       int end = lines.getEnd(index);
       if (findRecordEnd(lines.getBytes(), lines.getStart(index), end) < end) {
         return true;

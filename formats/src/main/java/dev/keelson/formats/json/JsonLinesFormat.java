@@ -30,8 +30,8 @@ import java.util.List;
 import java.util.regex.Pattern;
 
 /**
- * Files with one JSON object, or several adjacent ones, per line. Blank lines are skipped. A file that is an array of objects,
- * or has indented objects, is read whole by its first range.
+ * Files with one JSON object, or several adjacent ones, per line. Blank lines are skipped. A file
+ * that is an array of objects, or has indented objects, is read whole by its first range.
  */
 public final class JsonLinesFormat implements FileFormat {
   private static final int MAX_RECORD_BYTES = 16 << 20;
@@ -210,8 +210,8 @@ public final class JsonLinesFormat implements FileFormat {
   }
 
   /**
-   * Buffers the next line, or those of its adjacent objects that fit, and returns the index of their
-   * end. Returns -1 at the end of the file.
+   * Buffers the next line, or those of its adjacent objects that fit, and returns the index of
+   * their end. Returns -1 at the end of the file.
    */
   private int bufferRecords(ObjectMetadata file, TextInput input) {
     try {

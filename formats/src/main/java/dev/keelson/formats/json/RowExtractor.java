@@ -125,7 +125,8 @@ final class RowExtractor {
 
   /** The row path describes the values of a topic, and so not the key of a tombstone. */
   private void removeEnvelopes(boolean isTombstoneKey) {
-    if (format.getContainer() == JsonFormat.Container.TOPIC && SchemaCache.hasHeader(bytes, start, end)) {
+    if (format.getContainer() == JsonFormat.Container.TOPIC
+        && SchemaCache.hasHeader(bytes, start, end)) {
       start += SchemaCache.HEADER_BYTES;
     }
     int pathIndex = 0;

@@ -17,7 +17,8 @@ public final class PlainFileCheck {
 
   /** How the Java library, PyIceberg and Trino name data files. Only the first marks the footer. */
   private static final Pattern ICEBERG_NAME =
-      Pattern.compile("(\\d{5}-\\d+|\\d{8}_\\d{6}_\\d{5}_\\w{5})-\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-.*");
+      Pattern.compile(
+          "(\\d{5}-\\d+|\\d{8}_\\d{6}_\\d{5}_\\w{5})-\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-.*");
 
   private final String pathUri;
   private final Optional<DeclaredFields> declaredColumns;
@@ -27,7 +28,9 @@ public final class PlainFileCheck {
   public PlainFileCheck(TableOptions options, List<Field> declaredColumns) {
     pathUri = options.getPathUri();
     this.declaredColumns =
-        declaredColumns.isEmpty() ? Optional.empty() : Optional.of(new DeclaredFields(declaredColumns));
+        declaredColumns.isEmpty()
+            ? Optional.empty()
+            : Optional.of(new DeclaredFields(declaredColumns));
     readsIcebergFiles = options.getChoice(ICEBERG_OPTION, "fail", "read").equals("read");
   }
 
@@ -51,13 +54,19 @@ public final class PlainFileCheck {
       ParquetFooter footer, DeclaredFields declared, List<Field> readColumns) {
     List<Field> columns =
         readColumns.stream()
-            .filter(column -> footer.root().findChild(column.name()).filter(SchemaNode::isLeaf).isEmpty())
+            .filter(
+                column ->
+                    footer.root().findChild(column.name()).filter(SchemaNode::isLeaf).isEmpty())
             .toList();
     List<StoredField> storedFields = footer.root().listStoredFields();
     Optional<String> error =
         declared
             .findSimilarName(columns, storedFields)
-            .or(() -> declared.findEnvelope(columns, storedFields).map(DeclaredFields.Envelope::describeError));
+            .or(
+                () ->
+                    declared
+                        .findEnvelope(columns, storedFields)
+                        .map(DeclaredFields.Envelope::describeError));
     if (error.isPresent()) {
       throw ParquetFooter.addLocation(
           footer.file(), "the rows", new KeelsonException(ErrorCode.SCHEMA_MISMATCH, error.get()));

@@ -61,7 +61,7 @@ record WriterTraits(
             || properties.containsKey(SPARK_PREFIX + "legacyINT96"),
         Optional.ofNullable(properties.get(SPARK_PREFIX + "timeZone"))
             .flatMap(WriterTraits::parseZone),
-properties.containsKey("iceberg.schema"));
+        properties.containsKey("iceberg.schema"));
   }
 
   private static Optional<TimeZone> parseZone(String name) {

@@ -1,18 +1,12 @@
 package dev.keelson.formats.text;
 
-import org.tukaani.xz.XZInputStream;
-import org.apache.commons.compress.compressors.snappy.FramedSnappyCompressorInputStream;
-import org.apache.commons.compress.compressors.lz4.FramedLZ4CompressorInputStream;
-import org.apache.commons.compress.archivers.zip.ZipArchiveInputStream;
-import org.apache.commons.compress.compressors.CompressorException;
-import org.apache.commons.compress.compressors.CompressorStreamFactory;
-import java.io.BufferedInputStream;
-import java.io.ByteArrayInputStream;
 import com.github.luben.zstd.ZstdInputStream;
 import com.github.luben.zstd.ZstdOutputStream;
 import io.airlift.compress.v3.MalformedInputException;
 import io.airlift.compress.v3.lz4.Lz4HadoopStreams;
 import io.airlift.compress.v3.snappy.SnappyHadoopStreams;
+import java.io.BufferedInputStream;
+import java.io.ByteArrayInputStream;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -23,8 +17,14 @@ import java.util.Locale;
 import java.util.zip.Deflater;
 import java.util.zip.GZIPOutputStream;
 import java.util.zip.InflaterInputStream;
+import org.apache.commons.compress.archivers.zip.ZipArchiveInputStream;
+import org.apache.commons.compress.compressors.CompressorException;
+import org.apache.commons.compress.compressors.CompressorStreamFactory;
 import org.apache.commons.compress.compressors.bzip2.BZip2CompressorInputStream;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
+import org.apache.commons.compress.compressors.lz4.FramedLZ4CompressorInputStream;
+import org.apache.commons.compress.compressors.snappy.FramedSnappyCompressorInputStream;
+import org.tukaani.xz.XZInputStream;
 
 /** The compression of a text file, which its signature gives, or else its name's suffix. */
 enum TextCompression {
@@ -113,7 +113,9 @@ enum TextCompression {
       case LZ4_FRAMED -> new ConcatenatedInputStream(input, FramedLZ4CompressorInputStream::new);
       case SNAPPY_FRAMED -> new FramedSnappyCompressorInputStream(new BufferedInputStream(input));
       case XZ -> new XZInputStream(new BufferedInputStream(input), MAX_XZ_MEMORY_KIB);
-      case ZIP -> throw new IOException(".zip is not supported, because it is an archive; extract its files");
+      case ZIP ->
+          throw new IOException(
+              ".zip is not supported, because it is an archive; extract its files");
       case NONE -> input;
     };
   }

@@ -140,7 +140,9 @@ public final class TextInput implements AutoCloseable {
     offset = Math.min(findLineEnd() + 1, limit);
   }
 
-  /** Like {@link #skipLine}, for a line of any length. It may stop at or after {@code maxPosition}. */
+  /**
+   * Like {@link #skipLine}, for a line of any length. It may stop at or after {@code maxPosition}.
+   */
   public void skipLongLine(long maxPosition) {
     while (getPosition() < maxPosition && hasBytes()) {
       int end = ByteSearch.findByte(buffer, offset, limit, (byte) '\n');

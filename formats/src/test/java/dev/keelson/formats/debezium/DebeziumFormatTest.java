@@ -217,7 +217,7 @@ class DebeziumFormatTest {
   @Test
   void encodesPositionsInLogOrder() {
     List<byte[]> records =
-        Stream.of("c b.999999 9", "d b.999999 10", "c b.999999 10", "u b.1000000 4")
+        Stream.of("c b.999999 9", "d b.999999 10", "c b.999999 11", "u b.1000000 4")
             .map(
                 change ->
 """

@@ -23,8 +23,11 @@ record BrowserRoutes(MasterGroup masters, LeaderProxy proxy) {
       return false;
     }
     request.setResponseHeader("Access-Control-Allow-Origin", "*");
-    request.setResponseHeader("Access-Control-Allow-Headers", String.join(", ", "Authorization", FORWARD_HEADER, SubmitJobRequest.GENERATION_HEADER));
-    request.setResponseHeader("Access-Control-Expose-Headers", "Date, " + SubmitJobRequest.GENERATION_HEADER);
+    request.setResponseHeader(
+        "Access-Control-Allow-Headers",
+        String.join(", ", "Authorization", FORWARD_HEADER, SubmitJobRequest.GENERATION_HEADER));
+    request.setResponseHeader(
+        "Access-Control-Expose-Headers", "Date, " + SubmitJobRequest.GENERATION_HEADER);
     request.setResponseHeader("Access-Control-Max-Age", "3600");
     return request.getMethod().equals("OPTIONS");
   }
@@ -49,7 +52,11 @@ record BrowserRoutes(MasterGroup masters, LeaderProxy proxy) {
     boolean isRead = request.http().getMethod().equals("GET");
     byte[] body = isRead ? new byte[0] : request.readBytes();
     Map<String, String> headers =
-        request.http().findHeader(SubmitJobRequest.GENERATION_HEADER).map(value -> Map.of(SubmitJobRequest.GENERATION_HEADER, value)).orElse(Map.of());
+        request
+            .http()
+            .findHeader(SubmitJobRequest.GENERATION_HEADER)
+            .map(value -> Map.of(SubmitJobRequest.GENERATION_HEADER, value))
+            .orElse(Map.of());
     try {
       return proxy.forwardRequest(
           leaderUrl, request.http(), body, headers, request.http()::isDisconnected);

@@ -1,9 +1,9 @@
 package dev.keelson.master.trino;
 
-import dev.keelson.api.client.SubmitJobRequest;
 import com.google.common.io.ByteStreams;
 import com.google.common.io.Closeables;
 import com.google.protobuf.UnsafeByteOperations;
+import dev.keelson.api.client.SubmitJobRequest;
 import dev.keelson.protocol.http.ServerRequest;
 import dev.keelson.protocol.http.ServerResponse;
 import dev.keelson.protocol.transport.TlsFiles;
@@ -157,12 +157,13 @@ public final class LeaderProxy implements AutoCloseable {
           .map()
           .forEach(
               (name, values) -> {
-                if (name.equalsIgnoreCase(SubmitJobRequest.GENERATION_HEADER) || name.regionMatches(
-                    true,
-                    0,
-                    ClientSession.HEADER_PREFIX,
-                    0,
-                    ClientSession.HEADER_PREFIX.length())) {
+                if (name.equalsIgnoreCase(SubmitJobRequest.GENERATION_HEADER)
+                    || name.regionMatches(
+                        true,
+                        0,
+                        ClientSession.HEADER_PREFIX,
+                        0,
+                        ClientSession.HEADER_PREFIX.length())) {
                   request.setResponseHeader(name, values.getFirst());
                 }
               });

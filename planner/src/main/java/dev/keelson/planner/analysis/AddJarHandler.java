@@ -11,7 +11,9 @@ record AddJarHandler(ScriptAnalysis analysis, UserJars jars)
   @Override
   public void handleStatement(Statement.AddJar statement, WritePlanner writes) {
     Token location = statement.subject();
-    Path baseDirectory = location.reportErrors(() -> analysis.getRequest().session().getBaseDirectory(location.value()));
+    Path baseDirectory =
+        location.reportErrors(
+            () -> analysis.getRequest().session().getBaseDirectory(location.value()));
     ClassLoader loader = location.reportErrors(() -> jars.addJar(location.value(), baseDirectory));
     analysis.getScope().setUserClassLoader(loader);
     analysis.setJarUris(jars.getUris());

@@ -16,7 +16,6 @@ import dev.keelson.protocol.plan.DroppedTable;
 import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.spi.Connectors;
 import dev.keelson.storage.ObjectUris;
-import java.nio.file.Path;
 
 /**
  * Adds the entries of another cluster's export. Secrets stay encrypted under that cluster's key.

@@ -13,7 +13,6 @@ import dev.keelson.planner.sql.ScriptScope;
 import dev.keelson.protocol.plan.CatalogEntry;
 import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.spi.Connectors;
-import java.nio.file.Path;
 import java.util.Optional;
 
 /** The rules that all CREATE statements share. */
@@ -84,6 +83,8 @@ final class Declarations {
           ErrorCode.UNSUPPORTED, "PARTITIONED BY applies only to a table that has a 'path'");
     }
     return name.reportErrors(
-        () -> Connectors.resolvePaths(table, request.session().getBaseDirectory(Connectors.getPath(table))));
+        () ->
+            Connectors.resolvePaths(
+                table, request.session().getBaseDirectory(Connectors.getPath(table))));
   }
 }

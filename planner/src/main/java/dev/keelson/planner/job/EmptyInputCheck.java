@@ -40,7 +40,11 @@ final class EmptyInputCheck {
           throw new KeelsonException(
               ErrorCode.PATH_NOT_FOUND,
               "%s is empty, as after a failed export, and the job replaces or removes rows of table %s. Export it again, or set the option '%s' = 'ignore' of table %s if it may be empty"
-                  .formatted(uri, sink.getTable().getName(), Delivery.ON_MISSING_FILES, node.getOperator().getScan().getTable().getName()));
+                  .formatted(
+                      uri,
+                      sink.getTable().getName(),
+                      Delivery.ON_MISSING_FILES,
+                      node.getOperator().getScan().getTable().getName()));
         }
       }
     }

@@ -1,6 +1,5 @@
 package dev.keelson.planner.job;
 
-import dev.keelson.protocol.plan.SinkDefinition;
 import com.google.common.collect.ImmutableSetMultimap;
 import com.google.common.collect.SetMultimap;
 import dev.keelson.planner.analysis.ScriptAnalysis;
@@ -16,6 +15,7 @@ import dev.keelson.planner.scan.SplitStatistics;
 import dev.keelson.planner.scan.TableScans;
 import dev.keelson.planner.write.OverwrittenScans;
 import dev.keelson.protocol.plan.ReadSet;
+import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.protocol.planner.PinnedSplit;
 import dev.keelson.spi.option.BatchOptions;
 import dev.keelson.spi.option.BatchOptions.UnwrittenPartitionPolicy;
@@ -43,7 +43,8 @@ record OptimizedPlan(
   }
 
   /** Also refuses an empty export that would remove rows of the {@code sinks} of a job. */
-  static OptimizedPlan optimizePlan(ScriptAnalysis analysis, LogicalPlan plan, List<SinkDefinition> sinks) {
+  static OptimizedPlan optimizePlan(
+      ScriptAnalysis analysis, LogicalPlan plan, List<SinkDefinition> sinks) {
     TableScans scans = analysis.getScans();
 
     new CallVersions(analysis.getScope().getRules()).markPlan(plan);

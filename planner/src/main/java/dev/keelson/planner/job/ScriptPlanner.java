@@ -115,7 +115,8 @@ public final class ScriptPlanner {
     new DeadLetterSinks(analysis).addBatchSink();
     WritePlanner writes = analysis.getWrites();
     Map<String, BoundedView> boundedViews = analysis.listBoundedViews();
-    OptimizedPlan optimized = OptimizedPlan.optimizePlan(analysis, writes.getPlan(), writes.getSinks());
+    OptimizedPlan optimized =
+        OptimizedPlan.optimizePlan(analysis, writes.getPlan(), writes.getSinks());
     boolean isStream = analysis.getScans().readsUnboundedTable(optimized.plan());
     if (isStream && writes.findCorrection().orElse(null) instanceof Token table) {
       throw table.createError(

@@ -106,7 +106,9 @@ public final class StreamPlanner {
                 .setIgnoresTableChanges(
                     StreamOptions.ON_TABLE_CHANGE.getValue(options)
                         == StreamOptions.TableChangePolicy.IGNORE)
-.setVerifiesJoinedValues(StreamOptions.ON_TABLE_CHANGE.getValue(options) == StreamOptions.TableChangePolicy.FAIL)
+                .setVerifiesJoinedValues(
+                    StreamOptions.ON_TABLE_CHANGE.getValue(options)
+                        == StreamOptions.TableChangePolicy.FAIL)
                 .setHasAllTableChecksums(true)
                 .addAllRetainedTableNames(sinks.getRetainedTableNames())
                 .addAllStartPositions(sources.resolveStartPositions(resumedSourceIds)));

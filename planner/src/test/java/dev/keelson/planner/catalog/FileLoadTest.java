@@ -1,6 +1,5 @@
 package dev.keelson.planner.catalog;
 
-import java.util.zip.GZIPOutputStream;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -15,6 +14,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -868,16 +868,19 @@ class FileLoadTest {
       in | _SUCCESS | INSERT OVERWRITE rates SELECT n FROM t | 0
       in | a.csv | INSERT INTO rates SELECT n FROM t | 10
       """)
-  void refusesToRemoveRowsAfterFailedExport(String path, String names, String statement, String expectedSum) throws IOException {
+  void refusesToRemoveRowsAfterFailedExport(
+      String path, String names, String statement, String expectedSum) throws IOException {
     for (String name : Splitter.on(' ').split(names)) {
-      writeFile("in/" + name, name.matches("(.*/)?d.*") ? "n\n1\n" : name.startsWith("n") ? "\n" : "");
+      writeFile(
+          "in/" + name, name.matches("(.*/)?d.*") ? "n\n1\n" : name.startsWith("n") ? "\n" : "");
       if (name.endsWith(".gz")) {
         new GZIPOutputStream(Files.newOutputStream(directory.resolve("in/" + name))).close();
       }
     }
     LocalCatalog catalog = new LocalCatalog(directory);
     catalog.runScript("CREATE SCHEMA s; CREATE TABLE s.rates AS SELECT 10 AS n");
-    String columns = statement.contains("WHERE k") ? "t (n INT, k INT) PARTITIONED BY (k)" : "t (n INT)";
+    String columns =
+        statement.contains("WHERE k") ? "t (n INT, k INT) PARTITIONED BY (k)" : "t (n INT)";
     String format = "'csv', 'csv.header' = 'true'";
     String script = declareTable(columns, path, format) + statement.replace("rates", "s.rates");
     String sumQuery = "SELECT COALESCE(SUM(n), 0) FROM s.rates";

@@ -189,7 +189,8 @@ final class BoundedJoinModelTest {
         runner.takeCheckpoint();
         addEvent(runner, id, 100);
         if (changesRate) {
-          assertThatThrownBy(runner::takeCheckpoint).hasMessageContaining("[rates], which have changed");
+          assertThatThrownBy(runner::takeCheckpoint)
+              .hasMessageContaining("[rates], which have changed");
           runner.restart(planStatement(statement, "fail"));
           addEvent(runner, id, 100);
         }

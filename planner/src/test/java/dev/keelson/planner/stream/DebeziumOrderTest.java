@@ -53,6 +53,7 @@ final class DebeziumOrderTest {
   @TempDir Path directory;
   private ChangelogJob job;
   private String ambiguousChanges = "fail";
+  private String positionFields = "lsn";
 
   /** The key's committed cents after each event. */
   private final List<Object> committedCents = new ArrayList<>();
@@ -235,6 +236,23 @@ c 1 2 1 1 1; c 3 4 2 2 2; d 3 5 2 2 -                           | DEFERRABLE
     assertThat(job.getStreamRows()).containsExactly(List.of(0, 6L));
   }
 
+  /** Other databases than PostgreSQL can give all changes of a transaction one position. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "c - 10 1 5 1; u - 10 1 5 2; u - 10 1 5 3 | 1 2 3",
+        "c - 10 1 5 1; d - 10 1 5 -; c - 10 1 5 4 | 1 - 4",
+        "c - 10 1 5 1; c - 10 1 5 1; u - 20 1 6 2; c - 10 1 5 1; u - 20 1 6 2 | 1 1 2 2 2"
+      })
+  void ordersChangesAtOnePositionByTheirOffsets(String events, String expectedCents) {
+    positionFields = "txId;lsn";
+
+    addEvents(events);
+
+    assertThat(committedCents).isEqualTo(parseCents(expectedCents));
+  }
+
   private static List<Long> parseCents(String words) {
     return Splitter.on(' ').splitToStream(words).map(Longs::tryParse).toList();
   }
@@ -277,6 +295,7 @@ c 1 2 1 1 1; c 3 4 2 2 2; d 3 5 2 2 -                           | DEFERRABLE
             .addAllColumns(TypeCodec.encodeFields(COLUMNS))
             .addPrimaryKey("depot")
             .putOptions("ambiguous-changes", ambiguousChanges)
+            .putOptions("position-fields", positionFields)
             .build();
     try (ObjectStores stores = new ObjectStores()) {
       TableOptions options = new TableOptions(table, new ConnectorContext(stores, "", Map.of()));

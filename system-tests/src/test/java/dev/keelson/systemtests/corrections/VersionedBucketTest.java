@@ -1,13 +1,13 @@
 package dev.keelson.systemtests.corrections;
 
-import dev.keelson.systemtests.harness.ProxyNetwork;
-import dev.keelson.systemtests.harness.ProcessCluster;
-import dev.keelson.cli.cluster.ClusterSettings;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.api.client.JobState;
 import dev.keelson.api.client.JobStatus;
 import dev.keelson.api.client.SubmitJobRequest;
+import dev.keelson.cli.cluster.ClusterSettings;
+import dev.keelson.systemtests.harness.ProcessCluster;
+import dev.keelson.systemtests.harness.ProxyNetwork;
 import dev.keelson.testservices.MinioServer;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -42,14 +42,21 @@ class VersionedBucketTest {
                 .endpointOverride(minio.getEndpoint())
                 .forcePathStyle(true)
                 .region(Region.of(MinioServer.REGION))
-                .credentialsProvider(() -> AwsBasicCredentials.create(MinioServer.ACCESS_KEY, MinioServer.SECRET_KEY))
+                .credentialsProvider(
+                    () ->
+                        AwsBasicCredentials.create(MinioServer.ACCESS_KEY, MinioServer.SECRET_KEY))
                 .build();
         ProcessCluster cluster =
-            new ProcessCluster(directory, ClusterSettings.create(1, 1), ProxyNetwork.Scope.NO_LINKS, minio.getClientEnvironment())) {
+            new ProcessCluster(
+                directory,
+                ClusterSettings.create(1, 1),
+                ProxyNetwork.Scope.NO_LINKS,
+                minio.getClientEnvironment())) {
       // That enables versioning, and locks nothing until there is a default retention.
       client.createBucket(request -> request.bucket(BUCKET).objectLockEnabledForBucket(true));
       runScript(cluster, "INSERT INTO customers VALUES (1, 'a'), (2, 'b'), (3, 'c')");
-      client.putObject(request -> request.bucket(BUCKET).key(USER_FILE), RequestBody.fromString("x"));
+      client.putObject(
+          request -> request.bucket(BUCKET).key(USER_FILE), RequestBody.fromString("x"));
       client.deleteObject(request -> request.bucket(BUCKET).key(USER_FILE));
       runScript(cluster, "DELETE FROM customers WHERE id = 1");
 
@@ -57,10 +64,12 @@ class VersionedBucketTest {
 
       assertThat(vacuum.state()).isEqualTo(JobState.SUCCEEDED);
       assertThat(vacuum.warnings()).isEmpty();
-      List<ObjectVersion> versions = client.listObjectVersions(request -> request.bucket(BUCKET)).versions();
+      List<ObjectVersion> versions =
+          client.listObjectVersions(request -> request.bucket(BUCKET)).versions();
       assertThat(versions).filteredOn(version -> version.key().contains("/part-")).hasSize(1);
       assertThat(versions)
-          .filteredOn(version -> !version.isLatest() && version.key().matches(".*\\.(parquet|json|bin)"))
+          .filteredOn(
+              version -> !version.isLatest() && version.key().matches(".*\\.(parquet|json|bin)"))
           .map(ObjectVersion::key)
           .containsExactly(USER_FILE);
       assertThat(cluster.getRunner().runQuery(TABLE + "TABLE customers")).hasSize(2);
@@ -72,13 +81,23 @@ class VersionedBucketTest {
                   .objectLockConfiguration(
                       lock ->
                           lock.objectLockEnabled("Enabled")
-                              .rule(rule -> rule.defaultRetention(retention -> retention.mode(ObjectLockRetentionMode.GOVERNANCE).days(1)))));
-      assertThat(runScript(cluster, "VACUUM customers RETAIN 0 HOURS").error().message()).contains("has versioning", "Object Lock");
+                              .rule(
+                                  rule ->
+                                      rule.defaultRetention(
+                                          retention ->
+                                              retention
+                                                  .mode(ObjectLockRetentionMode.GOVERNANCE)
+                                                  .days(1)))));
+      assertThat(runScript(cluster, "VACUUM customers RETAIN 0 HOURS").error().message())
+          .contains("has versioning", "Object Lock");
       assertThat(runScript(cluster, "VACUUM customers").state()).isEqualTo(JobState.SUCCEEDED);
     }
   }
 
   private static JobStatus runScript(ProcessCluster cluster, String script) {
-    return cluster.getClient().waitForJob(cluster.getClient().submitJob(SubmitJobRequest.forScript(TABLE + script)), _ -> {});
+    return cluster
+        .getClient()
+        .waitForJob(
+            cluster.getClient().submitJob(SubmitJobRequest.forScript(TABLE + script)), _ -> {});
   }
 }

@@ -1,8 +1,8 @@
 package dev.keelson.connectors.file.fingerprint;
 
-import dev.keelson.formats.json.AdjacentObjects;
 import com.google.common.hash.Hashing;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.formats.json.AdjacentObjects;
 import dev.keelson.formats.json.JsonDecoder;
 import dev.keelson.formats.text.TextInput;
 import java.util.Arrays;
@@ -76,7 +76,9 @@ public final class RecordHashes {
     try {
       int recordStart = findRecordStart(paddedBytes, start, end);
       if (recordStart < end) {
-        new JsonDecoder(List.of()).decodeRecord(paddedBytes, AdjacentObjects.findLastStart(paddedBytes, recordStart, end), end);
+        new JsonDecoder(List.of())
+            .decodeRecord(
+                paddedBytes, AdjacentObjects.findLastStart(paddedBytes, recordStart, end), end);
       }
       return true;
     } catch (KeelsonException e) {

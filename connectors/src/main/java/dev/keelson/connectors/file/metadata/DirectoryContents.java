@@ -1,9 +1,5 @@
 package dev.keelson.connectors.file.metadata;
 
-import java.util.HashSet;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.SortedMap;
 import com.google.common.collect.Lists;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
@@ -11,9 +7,13 @@ import dev.keelson.storage.ObjectMetadata;
 import dev.keelson.storage.ObjectStore;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -184,7 +184,10 @@ final class DirectoryContents {
     return resolveObjects(uri, List.copyOf(emptyFilesByUri.values()));
   }
 
-  /** Returns whether the listing has a success marker at {@code relativePath}, which is empty or starts with a slash. */
+  /**
+   * Returns whether the listing has a success marker at {@code relativePath}, which is empty or
+   * starts with a slash.
+   */
   boolean isFinishedDirectory(String relativePath) {
     return finishedDirectoryUris.contains(directoryUri + relativePath);
   }

@@ -1,11 +1,9 @@
 package dev.keelson.connectors.file.metadata;
 
-import java.util.concurrent.ConcurrentHashMap;
-import com.google.common.collect.Iterables;
-import java.util.function.Predicate;
 import com.google.common.base.Splitter;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.HashMultimap;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.SetMultimap;
@@ -29,8 +27,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 
@@ -96,23 +96,29 @@ public final class DirectoryListing implements FileListing {
     files =
         Lists.transform(
             contents.hasObjects()
-                ? listPartitionedFiles(contents.resolveFiles(directoryUri), directoryUri, partitionColumnNames)
+                ? listPartitionedFiles(
+                    contents.resolveFiles(directoryUri), directoryUri, partitionColumnNames)
                 : listSingleFile(store, uri, partitionColumnNames),
             metadataColumns::addValues);
     emptyFiles =
         Lists.transform(
-            listPartitionedFiles(contents.resolveEmptyFiles(directoryUri), directoryUri, partitionColumnNames),
+            listPartitionedFiles(
+                contents.resolveEmptyFiles(directoryUri), directoryUri, partitionColumnNames),
             metadataColumns::addValues);
     // The listing of a pattern or of a single file has no markers.
     boolean listsMarkers = pattern == null && contents.hasObjects();
-    String rootUri = pattern == null && !listsMarkers && !files.isEmpty() ? ObjectUris.getParentUri(uri) : directoryUri;
+    String rootUri =
+        pattern == null && !listsMarkers && !files.isEmpty()
+            ? ObjectUris.getParentUri(uri)
+            : directoryUri;
     Map<String, Boolean> hasMarkerByUri = new ConcurrentHashMap<>();
     isFinishedDirectory =
         ancestorUri ->
             ancestorUri.startsWith(rootUri)
                 && (listsMarkers
                     ? contents.isFinishedDirectory(ancestorUri.substring(rootUri.length()))
-                    : hasMarkerByUri.computeIfAbsent(ancestorUri, _ -> hasSuccessMarker(store, ancestorUri)));
+                    : hasMarkerByUri.computeIfAbsent(
+                        ancestorUri, _ -> hasSuccessMarker(store, ancestorUri)));
   }
 
   private static boolean hasSuccessMarker(ObjectStore store, String directoryUri) {

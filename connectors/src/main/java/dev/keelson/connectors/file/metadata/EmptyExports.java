@@ -33,7 +33,9 @@ final class EmptyExports {
     this.isFinishedDirectory = isFinishedDirectory;
   }
 
-  /** Returns the directory that {@code object} marks as a finished output, if it is such a marker. */
+  /**
+   * Returns the directory that {@code object} marks as a finished output, if it is such a marker.
+   */
   static Optional<String> findFinishedDirectory(ObjectMetadata object) {
     String uri = object.uri();
     return uri.endsWith(SUCCESS_MARKER)
@@ -47,7 +49,10 @@ final class EmptyExports {
 
   /** Adds a file that the scan selects. */
   void addFile(ObjectMetadata file) {
-    if (file.length() == 0 || (file.length() <= MAX_EMPTY_FILE_BYTES && readFileCount++ < MAX_READ_FILE_COUNT && format.isBlank(file))) {
+    if (file.length() == 0
+        || (file.length() <= MAX_EMPTY_FILE_BYTES
+            && readFileCount++ < MAX_READ_FILE_COUNT
+            && format.isBlank(file))) {
       emptyFiles.add(file);
     } else {
       dataExtensions.add(Files.getFileExtension(file.uri()));
@@ -64,8 +69,8 @@ final class EmptyExports {
   }
 
   /**
-   * Returns an empty file, unless it is unlike the files with data: then it is a marker, or an empty
-   * bucket of Hive, which has no extension.
+   * Returns an empty file, unless it is unlike the files with data: then it is a marker, or an
+   * empty bucket of Hive, which has no extension.
    */
   Optional<String> findEmptyFile() {
     return emptyFiles.stream()

@@ -29,16 +29,27 @@ public final class BypassedProperties {
           new Rule("check\\.crcs", "true", "Keelson verifies every batch"),
           new Rule("allow\\.auto\\.create\\.topics", "false", "the topic must exist"),
           new Rule("exclude\\.internal\\.topics", "true", "no pattern matches an internal topic"),
-          new Rule("max\\.poll\\.records", "", "a reader is limited by 'properties.fetch.max.bytes'"),
-          new Rule("auto\\.commit\\.interval\\.ms", "", "a job commits offsets with its checkpoints"),
+          new Rule(
+              "max\\.poll\\.records", "", "a reader is limited by 'properties.fetch.max.bytes'"),
+          new Rule(
+              "auto\\.commit\\.interval\\.ms", "", "a job commits offsets with its checkpoints"),
           new Rule(
               "group\\.(instance\\.id|protocol|remote\\.assignor)|(heartbeat|max\\.poll)\\.interval\\.ms|session\\.timeout\\.ms|partition\\.assignment\\.strategy|share\\..*|internal\\..*",
               "",
               NO_GROUP),
-          new Rule("partitioner\\.(ignore\\.keys|rack\\.aware|adaptive\\.partitioning\\.enable)", "false", OWN_BATCHES),
-          new Rule("partitioner\\.(class|availability\\.timeout\\.ms)|linger\\.ms|buffer\\.memory\\.allocation\\.strategy", "", OWN_BATCHES),
+          new Rule(
+              "partitioner\\.(ignore\\.keys|rack\\.aware|adaptive\\.partitioning\\.enable)",
+              "false",
+              OWN_BATCHES),
+          new Rule(
+              "partitioner\\.(class|availability\\.timeout\\.ms)|linger\\.ms|buffer\\.memory\\.allocation\\.strategy",
+              "",
+              OWN_BATCHES),
           new Rule("retries", "", "a batch is repeated until 'properties.delivery.timeout.ms'"),
-          new Rule("transaction\\.two\\.phase\\.commit\\.enable", "false", "the leader decides each commit"),
+          new Rule(
+              "transaction\\.two\\.phase\\.commit\\.enable",
+              "false",
+              "the leader decides each commit"),
           new Rule("enable\\.metrics\\.push", "false", "the clients send no telemetry"),
           new Rule("metric\\.reporters|metrics\\..*", "", "Keelson publishes its own metrics"));
 

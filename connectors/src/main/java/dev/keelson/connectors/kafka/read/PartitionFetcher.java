@@ -455,7 +455,12 @@ final class PartitionFetcher implements AutoCloseable {
     }
     if (needsRetry) {
       client.getMetadata().requestUpdate(false);
-      broker.retryNanos = System.nanoTime() + (broker.isIdle ? TimeUnit.MILLISECONDS.toNanos(configuration.getLong(ConsumerConfig.RETRY_BACKOFF_MS_CONFIG)) : 0);
+      broker.retryNanos =
+          System.nanoTime()
+              + (broker.isIdle
+                  ? TimeUnit.MILLISECONDS.toNanos(
+                      configuration.getLong(ConsumerConfig.RETRY_BACKOFF_MS_CONFIG))
+                  : 0);
     }
     if (response.hasResponse()) {
       followQuota(broker, requestedPartitions, response.responseBody().throttleTimeMs());

@@ -1,6 +1,5 @@
 package dev.keelson.connectors.table.publish;
 
-import java.util.HashSet;
 import com.google.protobuf.ByteString;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
@@ -17,6 +16,7 @@ import dev.keelson.protocol.connector.VacuumCandidates;
 import dev.keelson.spi.publish.SinkCommit;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -38,7 +38,10 @@ final class VacuumDeletion {
   /** Is present if the retention is zero. */
   private Optional<Predicate<String>> isTableFile = Optional.empty();
 
-  /** The deleted files that the log has named, and whose paths do not show that they are the table's. */
+  /**
+   * The deleted files that the log has named, and whose paths do not show that they are the
+   * table's.
+   */
   private final Set<String> foreignUris = new HashSet<>();
 
   /** Loads an earlier version into {@code log}. */
@@ -151,7 +154,8 @@ final class VacuumDeletion {
               target.getTableUri(),
               uri ->
                   uri.startsWith(metadataPrefix)
-                      || (deleter.isDeletable(uri) && (foreignUris.contains(uri) || filter.test(uri))));
+                      || (deleter.isDeletable(uri)
+                          && (foreignUris.contains(uri) || filter.test(uri))));
     }
   }
 

@@ -1,7 +1,5 @@
 package dev.keelson.execution.stream.bounded;
 
-import java.util.BitSet;
-import java.util.ArrayList;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.RowBatch;
@@ -15,7 +13,9 @@ import dev.keelson.protocol.plan.StreamPlan;
 import dev.keelson.protocol.plan.StreamSettings;
 import dev.keelson.spi.option.ResumeOptions;
 import dev.keelson.spi.option.StreamOptions;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -25,8 +25,8 @@ import java.util.stream.LongStream;
 
 /**
  * Receives the bounded input of a stream's join, and detects where a change of its tables would
- * give a wrong result: at a resume, for a row without a match, for a row that a condition on
- * the joined columns drops, and for a row that gets their values.
+ * give a wrong result: at a resume, for a row without a match, for a row that a condition on the
+ * joined columns drops, and for a row that gets their values.
  */
 public final class BoundedJoinInput implements Operator {
   private final BoundedRelation relation;
@@ -64,10 +64,13 @@ public final class BoundedJoinInput implements Operator {
     settings = plan.getSettings();
     Fragment fragment = plan.getStages(stageId).getFragment();
     relation = new BoundedRelation(fragment, fragment.getNodes(joinIndex).getInputNodes(1));
-    List<DecidingColumns.Use> uses = new ArrayList<>(DecidingColumns.listUses(plan, stageId, joinIndex));
+    List<DecidingColumns.Use> uses =
+        new ArrayList<>(DecidingColumns.listUses(plan, stageId, joinIndex));
     if (settings.getVerifiesJoinedValues()) {
       BitSet columns = new BitSet();
-      columns.set(0, fragment.getNodes(fragment.getNodes(joinIndex).getInputNodes(1)).getOutputTypesCount());
+      columns.set(
+          0,
+          fragment.getNodes(fragment.getNodes(joinIndex).getInputNodes(1)).getOutputTypesCount());
       uses.add(new DecidingColumns.Use(joinIndex, false, columns));
     }
     conditions = uses.stream().map(Condition::new).toList();
@@ -129,9 +132,9 @@ public final class BoundedJoinInput implements Operator {
   }
 
   /**
-   * Throws if a row since the last call had no match, was dropped or got their values, and the current tables might
-   * give it another result. They are read after that row, so they have every change that preceded
-   * it.
+   * Throws if a row since the last call had no match, was dropped or got their values, and the
+   * current tables might give it another result. They are read after that row, so they have every
+   * change that preceded it.
    *
    * @param exclusionCounts by node index, a number that changes with each such row
    */
@@ -200,7 +203,11 @@ public final class BoundedJoinInput implements Operator {
   private String describeProblem(String problem) {
     boolean verifiesValues = settings.getVerifiesJoinedValues();
     return "A row %smay be filtered out by, or has no match in the tables %s, %s. To keep using the rows that the job has read, set '%s' = %s'ignore'"
-        .formatted(verifiesValues ? "is joined with, " : "", relation.listTableNames(), problem, StreamOptions.ON_TABLE_CHANGE,
+        .formatted(
+            verifiesValues ? "is joined with, " : "",
+            relation.listTableNames(),
+            problem,
+            StreamOptions.ON_TABLE_CHANGE,
             verifiesValues ? "'fail-on-drop', which still fails at a dropped row, or " : "");
   }
 }
