@@ -38,6 +38,11 @@ public final class TableOptions {
     this.environment = context.environment();
   }
 
+  /** Returns whether a running job of an earlier release reads the table, which no new check stops. */
+  public boolean assumesProducerSettings() {
+    return table.getAssumesProducerSettings();
+  }
+
   public Optional<String> findString(String key) {
     knownKeys.add(key);
     return Optional.ofNullable(table.getOptionsMap().get(key))

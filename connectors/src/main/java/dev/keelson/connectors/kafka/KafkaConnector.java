@@ -107,7 +107,7 @@ public sealed class KafkaConnector implements Connector permits UpsertKafkaConne
       return !value.matches("(?i)bytes|base64");
     }
     return !key.matches(
-        "(properties|sink)\\..*|.*\\.url|scan\\.topic-partition-discovery\\.interval");
+        "(properties|sink)\\..*|.*\\.(url|single-file)|scan\\.topic-partition-discovery\\.interval");
   }
 
   @Override
@@ -124,6 +124,9 @@ public sealed class KafkaConnector implements Connector permits UpsertKafkaConne
         "protobuf." + ProtobufFormat.COUNTS_MAP_ENTRIES,
         "key.protobuf." + ProtobufFormat.COUNTS_MAP_ENTRIES,
         "value.protobuf." + ProtobufFormat.COUNTS_MAP_ENTRIES,
+        "protobuf." + ProtobufFormat.SINGLE_FILE,
+        "key.protobuf." + ProtobufFormat.SINGLE_FILE,
+        "value.protobuf." + ProtobufFormat.SINGLE_FILE,
         "debezium-json." + DebeziumFormat.AMBIGUOUS_CHANGES,
         "value.debezium-json." + DebeziumFormat.AMBIGUOUS_CHANGES,
         "debezium-json." + DebeziumFormat.TOMBSTONES,

@@ -58,7 +58,7 @@ public final class SchemaCache<T> {
     return end - start >= HEADER_BYTES && bytes[start] == 0;
   }
 
-  private static int getSchemaId(byte[] bytes, int start) {
+  public static int getSchemaId(byte[] bytes, int start) {
     return Integer.reverseBytes(LittleEndian.getInt(bytes, start + 1));
   }
 

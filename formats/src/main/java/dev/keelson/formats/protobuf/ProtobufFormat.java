@@ -1,5 +1,7 @@
 package dev.keelson.formats.protobuf;
 
+import dev.keelson.columnar.ErrorCode;
+import java.util.OptionalInt;
 import com.google.common.base.Suppliers;
 import com.google.common.graph.Traverser;
 import com.google.protobuf.DescriptorProtos.FileDescriptorProto;
@@ -34,6 +36,8 @@ import org.jspecify.annotations.Nullable;
 public final class ProtobufFormat implements RecordFormat {
   public static final String COUNTS_MAP_ENTRIES = "indexes-count-map-entries";
 
+  public static final String SINGLE_FILE = "single-file";
+
   private static final int MAX_FILE_BYTES = 16 << 20;
 
   private final TableOptions options;
@@ -45,6 +49,8 @@ public final class ProtobufFormat implements RecordFormat {
   private final String mapEntryKey;
   private final Optional<Boolean> countsMapEntries;
   private final Optional<SchemaRegistry> registry;
+  private final String optionPrefix;
+  private final boolean allowsOtherSchemaIds;
   private final List<Field> declaredColumns;
   private final ObjectStore store;
   private final Supplier<Descriptor> messageType = Suppliers.memoize(this::readMessageType);
@@ -69,6 +75,9 @@ public final class ProtobufFormat implements RecordFormat {
                 _ ->
                     SchemaRegistry.parseOptions(
                         options, prefix, SchemaRegistry.SchemaType.PROTOBUF));
+    optionPrefix = prefix;
+    allowsOtherSchemaIds =
+        options.findBoolean(prefix + SINGLE_FILE).orElse(false) || registry.isPresent() || options.assumesProducerSettings();
   }
 
   @Override
@@ -152,6 +161,7 @@ public final class ProtobufFormat implements RecordFormat {
     private final MessageReader reader;
     private final MessageIndexes messageIndexes;
     private final BinaryInput input = new BinaryInput();
+    private OptionalInt firstSchemaId = OptionalInt.empty();
 
     /** Each supplies a schema's top-level messages, or throws why its records are malformed. */
     private final @Nullable SchemaCache<Supplier<List<String>>> schemas =
@@ -195,6 +205,21 @@ public final class ProtobufFormat implements RecordFormat {
       reader.startMessage();
       reader.readFields(input);
       reader.finishMessage();
+      if (hasHeader && !allowsOtherSchemaIds) {
+        checkSchemaId(SchemaCache.getSchemaId(bytes, start));
+      }
+    }
+
+    /** A dead letter would drop every record of a new version of the declared file. */
+    private void checkSchemaId(int schemaId) {
+      if (firstSchemaId.isEmpty()) {
+        firstSchemaId = OptionalInt.of(schemaId);
+      } else if (firstSchemaId.getAsInt() != schemaId) {
+        throw new KeelsonException(
+            ErrorCode.INVALID_OPTION,
+            "The records have the schema ids %d and %d, so some may be of another .proto file than message %s. Set '%surl' to the schema registry, or '%4$s%5$s' = 'true' if all ids are versions of one file"
+                .formatted(firstSchemaId.getAsInt(), schemaId, messageName, optionPrefix, SINGLE_FILE));
+      }
     }
   }
 }

@@ -106,9 +106,8 @@ public final class StreamPlanner {
                 .setIgnoresTableChanges(
                     StreamOptions.ON_TABLE_CHANGE.getValue(options)
                         == StreamOptions.TableChangePolicy.IGNORE)
-                .setVerifiesJoinedValues(
-                    StreamOptions.ON_TABLE_CHANGE.getValue(options)
-                        == StreamOptions.TableChangePolicy.FAIL)
+.setVerifiesJoinedValues(StreamOptions.ON_TABLE_CHANGE.getValue(options) == StreamOptions.TableChangePolicy.FAIL)
+.setChecksProducerSettings(true)
                 .setHasAllTableChecksums(true)
                 .addAllRetainedTableNames(sinks.getRetainedTableNames())
                 .addAllStartPositions(sources.resolveStartPositions(resumedSourceIds)));
