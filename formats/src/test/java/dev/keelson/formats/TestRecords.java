@@ -36,8 +36,12 @@ public final class TestRecords {
     for (int index = 0; index < options.length; index += 2) {
       table.putOptions(options[index], options[index + 1]);
     }
+    return createOptions(table.build());
+  }
+
+  public static TableOptions createOptions(TableDefinition table) {
     return new TableOptions(
-        table.build(),
+        table,
         new ConnectorContext(
             new ObjectStores(Map.of()), "file:///unused", Map.of(), TablePins.NONE));
   }

@@ -107,7 +107,7 @@ public sealed class KafkaConnector implements Connector permits UpsertKafkaConne
       return !value.matches("(?i)bytes|base64");
     }
     return !key.matches(
-        "(properties|sink)\\..*|.*\\.(url|single-file)|scan\\.topic-partition-discovery\\.interval");
+        "(properties|sink)\\..*|.*\\.(url|single-file|replace-null-with-default)|scan\\.topic-partition-discovery\\.interval");
   }
 
   @Override
@@ -129,6 +129,8 @@ public sealed class KafkaConnector implements Connector permits UpsertKafkaConne
         "value.protobuf." + ProtobufFormat.SINGLE_FILE,
         "debezium-json." + DebeziumFormat.AMBIGUOUS_CHANGES,
         "value.debezium-json." + DebeziumFormat.AMBIGUOUS_CHANGES,
+        "debezium-json." + DebeziumFormat.REPLACED_NULLS,
+        "value.debezium-json." + DebeziumFormat.REPLACED_NULLS,
         "debezium-json." + DebeziumFormat.TOMBSTONES,
         "value.debezium-json." + DebeziumFormat.TOMBSTONES,
         SinkOptions.LAST_APPLIED_COMMIT,

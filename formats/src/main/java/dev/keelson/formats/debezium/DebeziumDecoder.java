@@ -278,9 +278,11 @@ final class DebeziumDecoder extends SequentialDecoder {
         convertersByColumn.keySet(),
         column -> {
           OptionalInt index = TableColumns.findName(names, column.name());
-          return index.isPresent()
-              ? FieldEncoding.parseSchema(fields.get(index.getAsInt()))
-              : format.getDeclaredEncoding(column);
+          if (index.isEmpty()) {
+            return format.getDeclaredEncoding(column);
+          }
+          format.checkDefault(column, fields.get(index.getAsInt()));
+          return FieldEncoding.parseSchema(fields.get(index.getAsInt()));
         });
   }
 

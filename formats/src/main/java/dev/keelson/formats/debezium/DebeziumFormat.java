@@ -1,5 +1,8 @@
 package dev.keelson.formats.debezium;
 
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableMap;
 import dev.keelson.columnar.DataType;
@@ -32,6 +35,7 @@ public final class DebeziumFormat implements RecordFormat {
   static final String TIME_UNIT = "timestamp-unit";
   static final String POSITION_FIELDS = "position-fields";
   public static final String BINARY_MODE = "binary-handling-mode";
+  public static final String REPLACED_NULLS = "replace-null-with-default";
   public static final String TOMBSTONES = "tombstones";
   public static final String AMBIGUOUS_CHANGES = "ambiguous-changes";
 
@@ -47,6 +51,7 @@ public final class DebeziumFormat implements RecordFormat {
   private final boolean ignoresTombstones;
   private final boolean appliesAmbiguousChanges;
   private final Optional<String> binaryMode;
+  private final boolean knowsReplacementOfNulls;
 
   /** The empty name stands for all other columns. */
   private final Map<String, TimeUnit> unitsByColumn = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
@@ -66,6 +71,7 @@ public final class DebeziumFormat implements RecordFormat {
         options.getChoice(optionPrefix + TOMBSTONES, "apply", "ignore").equals("ignore");
     appliesAmbiguousChanges =
         options.getChoice(optionPrefix + AMBIGUOUS_CHANGES, "fail", "apply").equals("apply");
+    knowsReplacementOfNulls = options.findBoolean(optionPrefix + REPLACED_NULLS).isPresent() || options.assumesProducerSettings();
     binaryMode =
         options
             .findString(optionPrefix + BINARY_MODE)
@@ -133,6 +139,19 @@ public final class DebeziumFormat implements RecordFormat {
       throw TextValues.createRecordError(
           "the record has %s schema, but '%sschema-include' is %s"
               .formatted(hasSchema ? "a" : "no", optionPrefix, !hasSchema));
+    }
+  }
+
+  /**
+   * Throws if {@code column}, which has {@code schema}, may have its default in place of NULL. A dead
+   * letter would drop every record.
+   */
+  void checkDefault(Field column, JsonNode schema) {
+    if (!knowsReplacementOfNulls && schema.path("optional").asBoolean() && schema.hasNonNull("default")) {
+      throw new KeelsonException(
+          ErrorCode.INVALID_OPTION,
+          "Column %s of table %s is optional and has a default, which Kafka Connect writes in place of NULL unless the connector has value.converter.replace.null.with.default=false. Set '%s%s' to 'false' if the topic was written with that setting, or to 'true' to read such NULLs as the default"
+              .formatted(column.name(), table.getName(), optionPrefix, REPLACED_NULLS));
     }
   }
 
