@@ -111,6 +111,9 @@ public sealed interface TableSource {
       return Optional.empty();
     }
 
+    /** Throws if the table's columns rest on an assumption that is good enough only for a query. */
+    default void checkStorableColumns() {}
+
     /** Returns, after the splits are listed, what the user must know about the pinned version. */
     default List<String> listWarnings() {
       return List.of();

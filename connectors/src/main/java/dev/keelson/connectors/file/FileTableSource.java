@@ -143,6 +143,16 @@ public final class FileTableSource implements TableSource.Bounded {
   }
 
   @Override
+  public void checkStorableColumns() {
+    List<String> warnings = inferenceWarnings.listMessages();
+    if (!warnings.isEmpty()) {
+      throw new KeelsonException(
+          ErrorCode.INVALID_OPTION,
+          "A job that writes a table needs a certain header. %s, or declare the columns".formatted(warnings.getFirst()));
+    }
+  }
+
+  @Override
   public List<String> listWarnings() {
     List<String> warnings = new ArrayList<>(listing.get().listWarnings());
     warnings.addAll(inferenceWarnings.listMessages());

@@ -897,6 +897,20 @@ class FileLoadTest {
   }
 
   @Test
+  void storesNoRowsBelowAnUnconfirmedHeader() throws IOException {
+    writeFile("in", "Report,January\ndepot,city\nNorth,Rome\nSouth,Bari\n");
+    String format = "'csv', 'csv.header' = 'true'";
+    String copy = "CREATE TABLE c WITH ('connector' = 'delta', 'path' = 'c')";
+    String load = copy + " AS TABLE t";
+
+    assertThat(runScript(declareTable("t", "in", format) + "TABLE t")).hasSize(3);
+    assertThatThrownBy(() -> runScript(declareTable("t", "in", format) + load)).hasMessageContaining("csv.skip-lines");
+    runScript(declareTable("t", "in", format + ", 'csv.skip-lines' = '1'") + load);
+
+    assertThat(runScript(copy + "; SELECT depot FROM c ORDER BY 1")).containsExactly("North", "South");
+  }
+
+  @Test
   void failsIfTheEndOfMalformedRecordIsUncertain() throws IOException {
     writeFile("in", "1,2\n3,\"4\n5,6\n");
     assertThatThrownBy(
