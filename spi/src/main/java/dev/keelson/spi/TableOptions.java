@@ -38,7 +38,9 @@ public final class TableOptions {
     this.environment = context.environment();
   }
 
-  /** Returns whether a running job of an earlier release reads the table, which no new check stops. */
+  /**
+   * Returns whether a running job of an earlier release reads the table, which no new check stops.
+   */
   public boolean assumesProducerSettings() {
     return table.getAssumesProducerSettings();
   }

@@ -148,7 +148,8 @@ public final class FileTableSource implements TableSource.Bounded {
     if (!warnings.isEmpty()) {
       throw new KeelsonException(
           ErrorCode.INVALID_OPTION,
-          "A job that writes a table needs a certain header. %s, or declare the columns".formatted(warnings.getFirst()));
+          "A job that writes a table needs a certain header. %s, or declare the columns"
+              .formatted(warnings.getFirst()));
     }
   }
 

@@ -1,12 +1,12 @@
 package dev.keelson.formats.debezium;
 
-import dev.keelson.columnar.ErrorCode;
-import dev.keelson.columnar.KeelsonException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableMap;
 import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
+import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.TypeKind;
 import dev.keelson.formats.RecordDecoder;
 import dev.keelson.formats.RecordFormat;
@@ -71,7 +71,9 @@ public final class DebeziumFormat implements RecordFormat {
         options.getChoice(optionPrefix + TOMBSTONES, "apply", "ignore").equals("ignore");
     appliesAmbiguousChanges =
         options.getChoice(optionPrefix + AMBIGUOUS_CHANGES, "fail", "apply").equals("apply");
-    knowsReplacementOfNulls = options.findBoolean(optionPrefix + REPLACED_NULLS).isPresent() || options.assumesProducerSettings();
+    knowsReplacementOfNulls =
+        options.findBoolean(optionPrefix + REPLACED_NULLS).isPresent()
+            || options.assumesProducerSettings();
     binaryMode =
         options
             .findString(optionPrefix + BINARY_MODE)
@@ -143,11 +145,13 @@ public final class DebeziumFormat implements RecordFormat {
   }
 
   /**
-   * Throws if {@code column}, which has {@code schema}, may have its default in place of NULL. A dead
-   * letter would drop every record.
+   * Throws if {@code column}, which has {@code schema}, may have its default in place of NULL. A
+   * dead letter would drop every record.
    */
   void checkDefault(Field column, JsonNode schema) {
-    if (!knowsReplacementOfNulls && schema.path("optional").asBoolean() && schema.hasNonNull("default")) {
+    if (!knowsReplacementOfNulls
+        && schema.path("optional").asBoolean()
+        && schema.hasNonNull("default")) {
       throw new KeelsonException(
           ErrorCode.INVALID_OPTION,
           "Column %s of table %s is optional and has a default, which Kafka Connect writes in place of NULL unless the connector has value.converter.replace.null.with.default=false. Set '%s%s' to 'false' if the topic was written with that setting, or to 'true' to read such NULLs as the default"

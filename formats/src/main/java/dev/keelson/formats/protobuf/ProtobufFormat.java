@@ -1,7 +1,5 @@
 package dev.keelson.formats.protobuf;
 
-import dev.keelson.columnar.ErrorCode;
-import java.util.OptionalInt;
 import com.google.common.base.Suppliers;
 import com.google.common.graph.Traverser;
 import com.google.protobuf.DescriptorProtos.FileDescriptorProto;
@@ -10,6 +8,7 @@ import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.DescriptorValidationException;
 import com.google.protobuf.Descriptors.FileDescriptor;
 import com.google.protobuf.InvalidProtocolBufferException;
+import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.formats.RecordDecoder;
@@ -26,6 +25,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -77,7 +77,9 @@ public final class ProtobufFormat implements RecordFormat {
                         options, prefix, SchemaRegistry.SchemaType.PROTOBUF));
     optionPrefix = prefix;
     allowsOtherSchemaIds =
-        options.findBoolean(prefix + SINGLE_FILE).orElse(false) || registry.isPresent() || options.assumesProducerSettings();
+        options.findBoolean(prefix + SINGLE_FILE).orElse(false)
+            || registry.isPresent()
+            || options.assumesProducerSettings();
   }
 
   @Override
@@ -218,7 +220,8 @@ public final class ProtobufFormat implements RecordFormat {
         throw new KeelsonException(
             ErrorCode.INVALID_OPTION,
             "The records have the schema ids %d and %d, so some may be of another .proto file than message %s. Set '%surl' to the schema registry, or '%4$s%5$s' = 'true' if all ids are versions of one file"
-                .formatted(firstSchemaId.getAsInt(), schemaId, messageName, optionPrefix, SINGLE_FILE));
+                .formatted(
+                    firstSchemaId.getAsInt(), schemaId, messageName, optionPrefix, SINGLE_FILE));
       }
     }
   }

@@ -1,12 +1,8 @@
 package dev.keelson.formats.debezium;
 
-import org.apache.kafka.connect.json.JsonConverter;
-import org.apache.kafka.connect.data.Struct;
-import org.apache.kafka.connect.data.SchemaBuilder;
-import org.apache.kafka.connect.data.Schema;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.base.Splitter;
@@ -33,6 +29,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.Stream;
+import org.apache.kafka.connect.data.Schema;
+import org.apache.kafka.connect.data.SchemaBuilder;
+import org.apache.kafka.connect.data.Struct;
+import org.apache.kafka.connect.json.JsonConverter;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -248,21 +248,27 @@ class DebeziumFormatTest {
             .field("id", SchemaBuilder.int64().defaultValue(0L).build())
             .field("name", SchemaBuilder.string().optional().defaultValue("none").build())
             .build();
-    Schema event = SchemaBuilder.struct().field("after", row).field("op", Schema.STRING_SCHEMA).build();
+    Schema event =
+        SchemaBuilder.struct().field("after", row).field("op", Schema.STRING_SCHEMA).build();
     List<byte[]> records;
     try (JsonConverter converter = new JsonConverter()) {
-      converter.configure(replacesNulls ? Map.of() : Map.of("replace.null.with.default", false), false);
+      converter.configure(
+          replacesNulls ? Map.of() : Map.of("replace.null.with.default", false), false);
       Struct value = new Struct(event).put("op", "c").put("after", new Struct(row).put("id", 1L));
       records = List.of(converter.fromConnectData("rates", event, value));
     }
     List<Field> columns = COLUMNS.subList(0, 2);
     List<Object> expectedRow = Arrays.asList(1L, replacesNulls ? "none" : null);
     TableDefinition runningJobTable =
-        TableDefinition.newBuilder().addAllColumns(TypeCodec.encodeFields(COLUMNS)).setAssumesProducerSettings(true).build();
+        TableDefinition.newBuilder()
+            .addAllColumns(TypeCodec.encodeFields(COLUMNS))
+            .setAssumesProducerSettings(true)
+            .build();
 
     assertThatThrownBy(() -> TestRecords.decodeRecords(createFormat(), columns, records))
         .hasMessageContainingAll("Column name", "'replace-null-with-default'");
-    assertThat(TestRecords.decodeRecords(createFormat(), columns.subList(0, 1), records)).containsExactly(List.of(1L));
+    assertThat(TestRecords.decodeRecords(createFormat(), columns.subList(0, 1), records))
+        .containsExactly(List.of(1L));
     for (RecordFormat format :
         List.of(
             createFormat("replace-null-with-default", Boolean.toString(replacesNulls)),

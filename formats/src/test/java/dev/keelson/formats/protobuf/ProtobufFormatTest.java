@@ -148,17 +148,29 @@ message_type {
   @Test
   void failsAtSecondSchemaIdUnlessAllAreOfOneFile() {
     List<Field> columns = COLUMNS.subList(0, 1);
-    List<byte[]> records = List.of(new byte[] {0, 0, 0, 0, 1, 2, 2, 8, 10}, new byte[] {0, 0, 0, 0, 2, 2, 2, 8, 20});
+    List<byte[]> records =
+        List.of(new byte[] {0, 0, 0, 0, 1, 2, 2, 8, 10}, new byte[] {0, 0, 0, 0, 2, 2, 2, 8, 20});
     RecordFormat format =
         new ProtobufFormat(
-            TestRecords.createOptions("message-class-name", "freight.Scan", "descriptor-file", directory.resolve("scan.desc").toString()),
+            TestRecords.createOptions(
+                "message-class-name",
+                "freight.Scan",
+                "descriptor-file",
+                directory.resolve("scan.desc").toString()),
             "",
             columns,
             new ObjectStores(Map.of()));
 
-    assertThat(TestRecords.decodeRecords(format, columns, List.of(records.getLast(), records.getLast()))).containsOnly(List.of(10L));
-    assertThatThrownBy(() -> TestRecords.decodeRecords(format, columns, records)).hasMessageContainingAll("ids 1 and 2", "'url'", "'single-file'");
-    assertThat(TestRecords.decodeRecords(createFormat("freight.Scan", columns, false), columns, records)).containsExactly(List.of(5L), List.of(10L));
+    assertThat(
+            TestRecords.decodeRecords(
+                format, columns, List.of(records.getLast(), records.getLast())))
+        .containsOnly(List.of(10L));
+    assertThatThrownBy(() -> TestRecords.decodeRecords(format, columns, records))
+        .hasMessageContainingAll("ids 1 and 2", "'url'", "'single-file'");
+    assertThat(
+            TestRecords.decodeRecords(
+                createFormat("freight.Scan", columns, false), columns, records))
+        .containsExactly(List.of(5L), List.of(10L));
   }
 
   /** Field 3 is a string, field 6 a repeated integer, field 2000 an integer; 11 is unknown. */

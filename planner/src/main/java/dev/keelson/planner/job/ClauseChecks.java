@@ -62,7 +62,8 @@ record ClauseChecks(ScriptAnalysis analysis, LogicalPlan plan) {
       if (analysis.getScans().getSource(node) != null && Connectors.hasConnector(table)) {
         checks.add(() -> Connectors.getConnector(table).validateSubmittedSource(table));
       }
-      if (analysis.getScans().getSource(node) instanceof TableSource.Bounded source && !analysis.getWrites().getSinks().isEmpty()) {
+      if (analysis.getScans().getSource(node) instanceof TableSource.Bounded source
+          && !analysis.getWrites().getSinks().isEmpty()) {
         checks.add(source::checkStorableColumns);
       }
     }

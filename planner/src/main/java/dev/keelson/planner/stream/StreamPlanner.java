@@ -106,8 +106,10 @@ public final class StreamPlanner {
                 .setIgnoresTableChanges(
                     StreamOptions.ON_TABLE_CHANGE.getValue(options)
                         == StreamOptions.TableChangePolicy.IGNORE)
-.setVerifiesJoinedValues(StreamOptions.ON_TABLE_CHANGE.getValue(options) == StreamOptions.TableChangePolicy.FAIL)
-.setChecksProducerSettings(true)
+                .setVerifiesJoinedValues(
+                    StreamOptions.ON_TABLE_CHANGE.getValue(options)
+                        == StreamOptions.TableChangePolicy.FAIL)
+                .setChecksProducerSettings(true)
                 .setHasAllTableChecksums(true)
                 .addAllRetainedTableNames(sinks.getRetainedTableNames())
                 .addAllStartPositions(sources.resolveStartPositions(resumedSourceIds)));

@@ -904,10 +904,12 @@ class FileLoadTest {
     String load = copy + " AS TABLE t";
 
     assertThat(runScript(declareTable("t", "in", format) + "TABLE t")).hasSize(3);
-    assertThatThrownBy(() -> runScript(declareTable("t", "in", format) + load)).hasMessageContaining("csv.skip-lines");
+    assertThatThrownBy(() -> runScript(declareTable("t", "in", format) + load))
+        .hasMessageContaining("csv.skip-lines");
     runScript(declareTable("t", "in", format + ", 'csv.skip-lines' = '1'") + load);
 
-    assertThat(runScript(copy + "; SELECT depot FROM c ORDER BY 1")).containsExactly("North", "South");
+    assertThat(runScript(copy + "; SELECT depot FROM c ORDER BY 1"))
+        .containsExactly("North", "South");
   }
 
   @Test

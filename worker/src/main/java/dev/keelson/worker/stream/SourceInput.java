@@ -102,7 +102,13 @@ final class SourceInput implements TaskInput {
         .getWatermarkTracker()
         .setConfirmingEventCount(
             StreamOptions.CONFIRMING_EVENTS.getValue(deployment.getSettings()));
-    var table = (TableSource.Unbounded) connectors.createSource(source.getTable().toBuilder().setAssumesProducerSettings(!deployment.getPlan().getSettings().getChecksProducerSettings()).build());
+    var table =
+        (TableSource.Unbounded)
+            connectors.createSource(
+                source.getTable().toBuilder()
+                    .setAssumesProducerSettings(
+                        !deployment.getPlan().getSettings().getChecksProducerSettings())
+                    .build());
     SourcePositions positions = findPositions(deployment, source.getSourceId());
     this.positionLog =
         table.hasGrowingPositions() && task.getTaskIndex() == 0
