@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 final class InlineDictionary {
   private static final int MAX_ENTRY_COUNT = 16;
   private static final int MAX_BYTE_COUNT = 128;
+  private static final int MAX_PLAIN_ROW_COUNT = 256;
 
   private final BytesDictionary dictionary = new BytesDictionary(MAX_ENTRY_COUNT, MAX_BYTE_COUNT);
   private @Nullable BytesColumn entries;
@@ -26,10 +27,33 @@ final class InlineDictionary {
   /** Stores each row's number in {@code numbers}; returns false if the strings are too many. */
   boolean encodeRows(BytesColumn column, long[] numbers) {
     int[] entryIndexes = column.getEntryIndexes();
-    if (entryIndexes == null || !tryAddEntries(column)) {
+    if (entryIndexes == null) {
+      return encodePlainRows(column, numbers);
+    }
+    if (!tryAddEntries(column)) {
       return false;
     }
     mapRows(entryIndexes, column.getRowCount(), entryMapping, numbers);
+    return true;
+  }
+
+  /**
+   * Lets a small batch without a dictionary, such as a remainder, keep its run's strings inline.
+   */
+  private boolean encodePlainRows(BytesColumn column, long[] numbers) {
+    if (column.getRowCount() > MAX_PLAIN_ROW_COUNT) {
+      return false;
+    }
+    int[] offsets = column.getOffsets();
+    for (int row = 0; row < column.getRowCount(); row++) {
+      numbers[row] =
+          column.isNull(row)
+              ? 0
+              : dictionary.intern(column.getData(), offsets[row], offsets[row + 1]);
+      if (numbers[row] == BytesDictionary.FULL) {
+        return false;
+      }
+    }
     return true;
   }
 

@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  * all of them. See journal/packed-rows.md. Not thread-safe.
  */
 public final class RowPacker {
+  /** A run whose first batch has fewer rows gets no {@link ColumnPrediction}s. */
+  public static final int MIN_SAMPLE_ROW_COUNT = PredictionChooser.MIN_BATCH_ROW_COUNT;
+
   /** The bits per row that NULLs may waste in blocks, where a bitmap would take one. */
   private static final int MAX_WASTED_BLOCK_BITS = 3;
 

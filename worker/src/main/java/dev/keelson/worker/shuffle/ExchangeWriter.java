@@ -12,7 +12,9 @@ import dev.keelson.execution.Operator;
 import dev.keelson.execution.hash.BoundsSampler;
 import dev.keelson.protocol.control.ExchangeSize;
 import dev.keelson.protocol.plan.ExchangeWriteNode;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Writes one exchange of a task. It sorts rows by partition in runs that fit the cache, and writes
@@ -57,6 +59,8 @@ public final class ExchangeWriter implements Operator {
   private final SegmentBuffer segment;
   private final long[] partitionRowCounts;
   private final BoundsSampler boundsSampler;
+  // The first batches, if they are too small to choose the encodings of a whole run from.
+  private final List<RowBatch> deferredBatches = new ArrayList<>();
   private long[] hashes = {};
   private int[] partitions = {};
   private long rowCount;
@@ -120,6 +124,32 @@ public final class ExchangeWriter implements Operator {
   public void addBatch(int inputIndex, RowBatch batch) {
     rowCount += batch.getRowCount();
     boundsSampler.addBatch(batch);
+    if (rowCount < RowPacker.MIN_SAMPLE_ROW_COUNT && canDefer(batch)) {
+      deferredBatches.add(
+          batch.gather(IntStream.range(0, batch.getRowCount()).toArray(), 0, batch.getRowCount()));
+      return;
+    }
+    addRows(batch);
+    addDeferredRows();
+  }
+
+  /** The order of a hash partition's rows does not matter. */
+  private boolean canDefer(RowBatch batch) {
+    return hashColumns.length > 0
+        && batch.getRowCount() > 0
+        && partitionCount * subPartitionCount > 1
+        && batch.getRetainedBytes()
+                + deferredBatches.stream().mapToLong(RowBatch::getRetainedBytes).sum()
+            <= UNRESERVED_BYTES;
+  }
+
+  private void addDeferredRows() {
+    while (!deferredBatches.isEmpty()) {
+      addRows(deferredBatches.removeLast());
+    }
+  }
+
+  private void addRows(RowBatch batch) {
     scatterer.addRows(batch, computePartitions(batch));
     long runBytes = scatterer.getRetainedBytes();
     if (!tryReserve(runBytes + segment.getRetainedBytes())) {
@@ -214,6 +244,7 @@ public final class ExchangeWriter implements Operator {
 
   @Override
   public void finishInput(int inputIndex) {
+    addDeferredRows();
     int bufferedRowCount = scatterer.getRowCount();
     if (allowsGrouping
         && bufferedRowCount == rowCount

@@ -11,15 +11,15 @@ import java.util.List;
 /**
  * Chooses what a source loads from its disk ahead of the reads of sub-partitions. A <em>window</em>
  * is an aligned range of the sub-partitions of one partition, in all of the source's maps. One
- * worker usually reads a partition's ranges in order, so a read loads its own windows and the next.
+ * worker usually reads a partition's ranges in order, so its next reads find their bytes loaded.
  * See journal/merged-pull.md. Thread-safe.
  */
 public final class ReadWindows {
-  /** The size of a window in one map. A smaller disk read costs about as much. */
-  private static final long TARGET_WINDOW_BYTES = 64 << 10;
+  /** The least size of a window in one map. Larger windows were evicted before their last read. */
+  private static final long TARGET_WINDOW_BYTES = 12 << 10;
 
   /** After this time, the kernel may have evicted a window. */
-  private static final Duration RESIDENCE_TIME = Duration.ofSeconds(20);
+  private static final Duration RESIDENCE_TIME = Duration.ofSeconds(4);
 
   private record Window(StageKey stage, int nodeIndex, int mapStart, int mapEnd, int start) {}
 
@@ -37,10 +37,10 @@ public final class ReadWindows {
     int width =
         Integer.highestOneBit(
             Math.clamp(2 * TARGET_WINDOW_BYTES * readWidth / Math.max(1, mapBytes), 1, count));
-    int partitionEnd = (read.getPartitionStart() & -count) + count;
-    int end = Math.min(partitionEnd, read.getPartitionEnd() + width);
     List<SliceRead> windows = new ArrayList<>();
-    for (int start = read.getPartitionStart() & -width; start < end; start += width) {
+    for (int start = read.getPartitionStart() & -width;
+        start < read.getPartitionEnd();
+        start += width) {
       Window window =
           new Window(
               read.getStage(), read.getNodeIndex(), read.getMapStart(), read.getMapEnd(), start);
