@@ -105,11 +105,12 @@ final class TaskQueue {
       task = stage.tasks[scans.removeTask(worker.shareStart, worker.shareEnd)];
     } else if (!ranges.isEmpty()) {
       task = ranges.removeTask(worker);
-    } else if (allowsRemoteInput && !localTasks.isEmpty() && stage.pushedInputs.hasOwners()) {
-      if (reason == AttemptReason.FIRST_RUN && stage.pushedInputs.isFetching(worker)) {
+    } else if (!localTasks.isEmpty() && stage.pushedInputs.hasOwners()) {
+      ScheduledWorker owner = findOverloadedOwner(worker, allowsRemoteInput);
+      if (owner == null) {
         return null;
       }
-      task = pollLocalTask(findBusiestHolder(), false);
+      task = pollLocalTask(owner, false);
     } else if (allowsRemoteInput && !localTasks.isEmpty()) {
       task =
           stage.prefetchedMapCount > 0
@@ -130,6 +131,23 @@ final class TaskQueue {
       ranges.addTask(task, stage.inputs.findSharedPartition(task).orElse(-1));
     }
     return ranges.removeTask(worker);
+  }
+
+  /**
+   * Returns the owner from which {@code worker}, which has no task of its own left, takes one. If
+   * the owner has a backlog, the worker does so before it is idle, and fetches while it computes.
+   */
+  private @Nullable ScheduledWorker findOverloadedOwner(ScheduledWorker worker, boolean isIdle) {
+    boolean mayHaveBacklog = size > localTasks.size();
+    if (!(isIdle || mayHaveBacklog)
+        || (reason == AttemptReason.FIRST_RUN && stage.pushedInputs.isFetching(worker))) {
+      return null;
+    }
+    ScheduledWorker owner = findBusiestHolder();
+    boolean hasBacklog =
+        countLocalTasks(owner) / owner.getSlotCount()
+            > worker.slotAttempts.size() / worker.getSlotCount();
+    return isIdle || hasBacklog ? owner : null;
   }
 
   private ScheduledWorker findBusiestHolder() {

@@ -27,13 +27,16 @@ import org.jspecify.annotations.Nullable;
  */
 final class SourceSchedule {
   /** On a network where a request costs as much CPU time as 70 KB, this adds 7% to the bytes. */
-  private static final long TARGET_RESPONSE_BYTES = 1 << 20;
+  private static final long MIN_RESPONSE_BYTES = 1 << 20;
+
+  private static final long MAX_RESPONSE_BYTES = 4 << 20;
 
   private static final int MAX_LISTED_MAP_COUNT = 4096;
 
   record Request(String sourceId, SliceRead read) {}
 
   private final Subscription subscription;
+  private final long maxBacklogBytes;
   private final RandomGenerator random;
   // In random order, so that the owners do not ask one source at the same time.
   private final List<String> sourceIds = new ArrayList<>();
@@ -50,7 +53,14 @@ final class SourceSchedule {
   private List<Integer> listedMaps = List.of();
   private int retryCount;
 
-  SourceSchedule(Subscription subscription, RandomGenerator random) {
+  /**
+   * Creates a schedule without sources.
+   *
+   * @param maxBacklogBytes how much may wait on all sources together, so that responses are larger
+   *     than the minimum. It should stay in their page caches.
+   */
+  SourceSchedule(Subscription subscription, long maxBacklogBytes, RandomGenerator random) {
+    this.maxBacklogBytes = maxBacklogBytes;
     this.subscription = subscription;
     this.random = random;
   }
@@ -69,7 +79,12 @@ final class SourceSchedule {
   }
 
   private int getTargetMapCount() {
-    return Math.clamp(Math.ceilDiv(TARGET_RESPONSE_BYTES, mapBytes), 1, MAX_LISTED_MAP_COUNT);
+    long responseBytes =
+        Math.clamp(
+            maxBacklogBytes / Math.max(1, sourceIds.size()),
+            MIN_RESPONSE_BYTES,
+            MAX_RESPONSE_BYTES);
+    return Math.clamp(Math.ceilDiv(responseBytes, mapBytes), 1, MAX_LISTED_MAP_COUNT);
   }
 
   /** Returns whether no source is due, and none has been asked and has yet to answer. */

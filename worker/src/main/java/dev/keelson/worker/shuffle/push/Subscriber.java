@@ -102,7 +102,11 @@ final class Subscriber {
     this.context = context;
     this.subscription = subscription;
     this.runs = runs;
-    this.schedule = new SourceSchedule(subscription, ThreadLocalRandom.current());
+    this.schedule =
+        new SourceSchedule(
+            subscription,
+            context.fetcher().getMemoryBudgetBytes() / 2,
+            ThreadLocalRandom.current());
     missingMaps.set(subscription.getMapStart(), subscription.getMapEnd());
   }
 
