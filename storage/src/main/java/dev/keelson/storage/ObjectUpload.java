@@ -8,6 +8,14 @@ public abstract class ObjectUpload extends OutputStream {
   public abstract ObjectMetadata complete();
 
   /**
+   * Like {@link #complete}, for a name that will never have other content. A slow request is then
+   * sent twice, and the other one may arrive at any later time.
+   */
+  public ObjectMetadata completeUniqueName() {
+    return complete();
+  }
+
+  /**
    * Completes the object unless it exists, atomically. False can also mean that a retried request
    * has created the object, so only its content tells who wrote it.
    */

@@ -2,6 +2,7 @@ package dev.keelson.storage;
 
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.storage.hedging.HedgingHttpClient;
 import dev.keelson.storage.throttling.BackpressureClient;
 import dev.keelson.storage.throttling.ThrottlingDetector;
 import java.net.HttpURLConnection;
@@ -107,14 +108,15 @@ final class S3Clients {
     @Override
     public SdkHttpClient buildWithDefaults(AttributeMap serviceDefaults) {
       return new InterruptibleHttpClient(
-          Apache5HttpClient.builder()
-              .connectionTimeout(CONNECTION_TIMEOUT)
-              .socketTimeout(SOCKET_TIMEOUT)
-              // The callers and BackpressureClient limit the concurrency.
-              .maxConnections(Integer.MAX_VALUE)
-              .connectionMaxIdleTime(MAX_CONNECTION_IDLE_TIME)
-              .expectContinueEnabled(false)
-              .buildWithDefaults(serviceDefaults));
+          new HedgingHttpClient(
+              Apache5HttpClient.builder()
+                  .connectionTimeout(CONNECTION_TIMEOUT)
+                  .socketTimeout(SOCKET_TIMEOUT)
+                  // The callers and BackpressureClient limit the concurrency.
+                  .maxConnections(Integer.MAX_VALUE)
+                  .connectionMaxIdleTime(MAX_CONNECTION_IDLE_TIME)
+                  .expectContinueEnabled(false)
+                  .buildWithDefaults(serviceDefaults)));
     }
   }
 

@@ -4,6 +4,7 @@ import dev.keelson.columnar.BackgroundThreads;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.MemoryBudget;
+import dev.keelson.storage.hedging.HedgingHttpClient;
 import java.io.ByteArrayInputStream;
 import java.io.InputStream;
 import java.io.SequenceInputStream;
@@ -88,6 +89,11 @@ final class S3Upload extends ObjectUpload {
   public ObjectMetadata complete() {
     String entityTag = location.executeRequest("write", () -> sendLastRequest(null));
     return new ObjectMetadata(location.getUri(), objectLength, entityTag);
+  }
+
+  @Override
+  public ObjectMetadata completeUniqueName() {
+    return HedgingHttpClient.writeUniqueName(this::complete);
   }
 
   @Override

@@ -136,6 +136,32 @@ final class StreamFaultTest extends ServiceClusterFixture {
   }
 
   @Test
+  void keepsCommittingSmallStateWithoutStorage() throws Exception {
+    stream.setCheckpointInterval(Duration.ofMillis(100));
+    // The state of COUNT(DISTINCT) would grow. Each id that ends in 8 occurs twice in a row.
+    startJob(
+        stream.createRequest(
+            """
+        INSERT INTO totals SELECT p, MOD(id, 7), COUNT(*), SUM(id), COUNT(*) - COUNT(*) FILTER (WHERE MOD(id, 10) = 8) / 2
+        FROM events GROUP BY p, MOD(id, 7)
+        """));
+
+    minio.kill();
+    try {
+      long checkpointId = getStatus().checkpointId();
+      // More checkpoints than a task may have pending uploads.
+      stream.waitUntil(() -> getStatus().checkpointId() > checkpointId + 170);
+      assertThat(getStatus().restartCount()).isZero();
+    } finally {
+      minio.restart();
+    }
+
+    cluster.destroyNodes(getStatus().workerIds().subList(0, 1));
+    stream.waitUntilCaughtUp();
+    stream.waitUntilCaughtUp();
+  }
+
+  @Test
   void commitsOtherPartitionsWhileOneIsStalled() throws Exception {
     stream.setStalled(0, true);
     startJob(stream.createRequest());

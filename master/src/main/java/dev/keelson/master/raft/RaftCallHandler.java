@@ -1,6 +1,7 @@
 package dev.keelson.master.raft;
 
 import com.google.protobuf.Parser;
+import dev.keelson.protocol.raft.PositionReport;
 import dev.keelson.protocol.raft.RaftCall;
 import dev.keelson.protocol.transport.Connection;
 import dev.keelson.protocol.transport.FrameHandler;
@@ -24,6 +25,7 @@ final class RaftCallHandler implements FrameHandler<RaftCall> {
   private final VoteGateDriver gate;
   private final Reachability workerReachability;
   private final Reachability storageReachability;
+  private final SyncProbe syncProbe;
   private final Executor executor;
   private final Consumer<String> disconnectListener;
   private volatile String restUrl = "";
@@ -34,12 +36,14 @@ final class RaftCallHandler implements FrameHandler<RaftCall> {
       VoteGateDriver gate,
       Reachability workerReachability,
       Reachability storageReachability,
+      SyncProbe syncProbe,
       Executor executor,
       Consumer<String> disconnectListener) {
     this.member = member;
     this.gate = gate;
     this.workerReachability = workerReachability;
     this.storageReachability = storageReachability;
+    this.syncProbe = syncProbe;
     this.executor = executor;
     this.disconnectListener = disconnectListener;
   }
@@ -73,13 +77,15 @@ final class RaftCallHandler implements FrameHandler<RaftCall> {
 
   private byte[] executeCall(RaftCall.Method method, byte[] content) throws IOException {
     return switch (method) {
-      case GET_POSITION ->
-          member.createPositionReport().toBuilder()
-              .setRestUrl(restUrl)
-              .setHearsWorkers(workerReachability.hasStableContact())
-              .setReachesStorage(storageReachability.hasStableContact())
-              .build()
-              .toByteArray();
+      case GET_POSITION -> {
+        PositionReport.Builder report =
+            member.createPositionReport().toBuilder()
+                .setRestUrl(restUrl)
+                .setHearsWorkers(workerReachability.hasStableContact())
+                .setReachesStorage(storageReachability.hasStableContact());
+        syncProbe.findSyncMillis().ifPresent(report::setSyncMillis);
+        yield report.build().toByteArray();
+      }
       case REQUEST_VOTE -> {
         RequestVoteRequestProto request = RequestVoteRequestProto.parseFrom(content);
         gate.checkVote(request);

@@ -2,6 +2,7 @@ package dev.keelson.master.raft;
 
 import com.google.common.annotations.VisibleForTesting;
 import com.google.common.base.Throwables;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import dev.keelson.protocol.raft.PositionReport;
 import dev.keelson.protocol.transport.FrameHandler;
@@ -44,6 +45,8 @@ public final class ReplicatedLog implements AutoCloseable {
   private final RatisRpc rpc;
   private final Reachability workerReachability;
   private final Reachability storageReachability;
+  private final SyncProbe syncProbe;
+  private final SlowDiskPolicy slowDiskPolicy = new SlowDiskPolicy();
   private final String nodeId;
   private final RatisStateMachine stateMachine;
   private final VoteGateDriver gate;
@@ -87,12 +90,14 @@ public final class ReplicatedLog implements AutoCloseable {
     rpc = new RatisRpc(peers, gate);
     member = new RatisMember(configuration, stateMachine, rpc, gate);
     earlyElection = new EarlyElection(configuration.nodeId(), member, peers);
+    syncProbe = new SyncProbe(configuration.directory());
     callHandler =
         new RaftCallHandler(
             member,
             gate,
             workerReachability,
             storageReachability,
+            syncProbe,
             this::executeCall,
             peerId -> executeCall(() -> earlyElection.handleDisconnect(peerId)));
   }
@@ -103,6 +108,7 @@ public final class ReplicatedLog implements AutoCloseable {
   }
 
   public void start(LeadershipListener listener) {
+    syncProbe.startProbes();
     monitorThread =
         Thread.ofPlatform().name("raft-monitor").daemon().start(() -> monitorMember(listener));
   }
@@ -317,6 +323,14 @@ public final class ReplicatedLog implements AutoCloseable {
         resignForFollower(leaderLog, "workers reach a follower and none reaches this master");
       } else if (storageReachability.shouldLeaderResign(followers)) {
         resignForFollower(leaderLog, "a follower reaches the storage and this master does not");
+      } else if (slowDiskPolicy.shouldLeaderResign(
+          syncProbe.findSyncMillis().orElse(0),
+          () -> Lists.transform(followers, peers::requestPosition),
+          nowNanos)) {
+        // A step-down would wait for the disk.
+        rpc.muteTerm(leaderLog.getEpoch());
+        resignForFollower(
+            leaderLog, "this master's disk is much slower than those of the followers");
       }
     } else if (report.getLeaderSilenceMillis() >= timeoutMillis) {
       member.getLeaderId().ifPresent(earlyElection::handleSilence);
@@ -400,6 +414,7 @@ public final class ReplicatedLog implements AutoCloseable {
   @Override
   public void close() throws IOException {
     closed = true;
+    syncProbe.close();
     roleChanges.release();
     member.close();
     synchronized (callExecutor) {

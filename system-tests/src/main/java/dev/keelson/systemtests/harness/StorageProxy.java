@@ -3,6 +3,7 @@ package dev.keelson.systemtests.harness;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 
+import dev.keelson.storage.hedging.HedgingHttpClient;
 import dev.keelson.testservices.MinioServer;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -122,6 +123,11 @@ public final class StorageProxy implements AutoCloseable {
 
     private boolean acceptRequest(String text, byte[] buffer, int length) {
       for (Breakpoint breakpoint : breakpoints) {
+        // A hedge would let the node continue past the stopped request.
+        if (breakpoint.requestLine.matcher(text).lookingAt()
+            && new String(buffer, 0, length, ISO_8859_1).contains(HedgingHttpClient.HEDGE_HEADER)) {
+          return false;
+        }
         if (breakpoint.requestLine.matcher(text).lookingAt()
             && !breakpoint.isClaimed.getAndSet(true)) {
           if (text.startsWith("DELETE ") && breakpoint.phase == Phase.BEFORE_WRITE) {

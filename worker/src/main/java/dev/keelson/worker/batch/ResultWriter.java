@@ -57,7 +57,7 @@ final class ResultWriter implements Operator {
     if (upload == null) {
       output.setContent(ByteString.copyFrom(inlineContent.toByteArray()));
     } else {
-      output.setUri(upload.complete().uri());
+      output.setUri(upload.completeUniqueName().uri());
     }
     outputConsumer.accept(output.build());
   }

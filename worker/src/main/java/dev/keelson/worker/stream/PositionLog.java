@@ -131,7 +131,7 @@ final class PositionLog {
       output.flush();
       return PositionFile.newBuilder()
           .setUri(uri)
-          .setByteCount(upload.complete().length())
+          .setByteCount(upload.completeUniqueName().length())
           .setCrc32C((int) checksum.getValue())
           .build();
     } catch (IOException e) {

@@ -76,7 +76,7 @@ public final class DeltaVectorWriter implements DeletionVectorWriter {
       completedFiles.add(
           StagedFile.newBuilder()
               .setUri(uri)
-              .setLength(upload.complete().length())
+              .setLength(upload.completeUniqueName().length())
               .setContent(StagedFile.Content.DELETION_VECTORS)
               .build());
       close();

@@ -265,7 +265,7 @@ public final class DirectoryCommitter implements SinkCommitter {
               + "/"
               + target.singleFileName().orElse("part-empty" + target.format().getFileSuffix());
       new DataFileWriter(store, target.format(), target.layout().columns(), emptyFileUri, List.of())
-          .completeFile();
+          .replaceFile();
     }
     return assembled;
   }

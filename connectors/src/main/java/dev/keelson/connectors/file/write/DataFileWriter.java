@@ -8,10 +8,12 @@ import dev.keelson.formats.FileFormat;
 import dev.keelson.formats.FormatWriter;
 import dev.keelson.protocol.connector.PartitionValue;
 import dev.keelson.protocol.connector.StagedFile;
+import dev.keelson.storage.ObjectMetadata;
 import dev.keelson.storage.ObjectStore;
 import dev.keelson.storage.ObjectUpload;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Writes the rows of one partition to one file. */
@@ -64,11 +66,20 @@ public final class DataFileWriter implements BatchConsumer, AutoCloseable {
     return writer.getWrittenBytes();
   }
 
-  /** Makes the file durable and closes this writer. */
+  /** Makes the file durable and closes this writer. No other file may ever have its name. */
   public StagedFile completeFile() {
+    return finishFile(upload::completeUniqueName);
+  }
+
+  /** Like {@link #completeFile}, for a name that is used again. */
+  public void replaceFile() {
+    var _ = finishFile(upload::complete);
+  }
+
+  private StagedFile finishFile(Supplier<ObjectMetadata> completion) {
     try (upload) {
       writer.finishFile();
-      return file.setLength(upload.complete().length())
+      return file.setLength(completion.get().length())
           .addAllColumnStatistics(writer.listStatistics())
           .build();
     }

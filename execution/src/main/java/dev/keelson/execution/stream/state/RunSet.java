@@ -1,6 +1,7 @@
 package dev.keelson.execution.stream.state;
 
 import com.google.common.util.concurrent.MoreExecutors;
+import dev.keelson.columnar.Backoff;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.protocol.control.StateFile;
@@ -9,7 +10,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongBinaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +29,8 @@ final class RunSet implements AutoCloseable {
 
   /** Each run holds an open file. A snapshot with more pending uploads than this waits for one. */
   private static final int MAX_PENDING_UPLOAD_COUNT = 160;
+
+  private static final Backoff UPLOAD_BACKOFF = new Backoff(200, 4000);
 
   /** The fraction of live entries is estimated once in this many snapshots. */
   private static final int SNAPSHOTS_PER_ESTIMATE = 16;
@@ -53,6 +60,7 @@ final class RunSet implements AutoCloseable {
     final CompletableFuture<SortedRun> written;
     final CompletableFuture<SortedRun> uploaded;
     final boolean isRestored;
+    final AtomicBoolean isAbandoned;
     boolean isMerging;
 
     /**
@@ -69,7 +77,9 @@ final class RunSet implements AutoCloseable {
     Member(
         CompletableFuture<SortedRun> written,
         CompletableFuture<SortedRun> uploaded,
-        boolean isRestored) {
+        boolean isRestored,
+        AtomicBoolean isAbandoned) {
+      this.isAbandoned = isAbandoned;
       this.isRestored = isRestored;
       this.written = written;
       this.uploaded = uploaded;
@@ -102,6 +112,7 @@ final class RunSet implements AutoCloseable {
   private final long openTimeNanos = System.nanoTime();
   private final AtomicLong flushedBytes = new AtomicLong();
   private volatile boolean isClosed;
+  private volatile boolean exceedsPendingLimit;
 
   private final long minRunBytes;
 
@@ -146,7 +157,7 @@ final class RunSet implements AutoCloseable {
       } else {
         CompletableFuture<SortedRun> run =
             CompletableFuture.supplyAsync(() -> files.restoreRun(file, range, executor), executor);
-        members.add(new Member(run, run, true));
+        members.add(new Member(run, run, true, new AtomicBoolean()));
       }
     }
     members.forEach(Member::awaitRun);
@@ -221,12 +232,14 @@ final class RunSet implements AutoCloseable {
       startMerges(deadMembers.stream().filter(members::contains).toList(), deadEntries);
       startEstimateIfDue(deadEntries);
     }
+    mergePendingRuns(deadEntries);
     for (Member member : listDurableMembers()) {
       member.isNamed = true;
       member.awaitRun().recordSnapshot(MAX_IDLE_SNAPSHOT_COUNT);
     }
     List<Member> snapshot = List.copyOf(members);
     List<Member> pending = snapshot.stream().filter(member -> !member.uploaded.isDone()).toList();
+    exceedsPendingLimit = pending.size() > MAX_PENDING_UPLOAD_COUNT;
     return Futures.combineResults(
             Stream.concat(
                     snapshot.stream().map(member -> member.written),
@@ -269,15 +282,53 @@ final class RunSet implements AutoCloseable {
   }
 
   private void installIfFinished(Merge merge) {
-    if (!merge.output().uploaded.isDone()) {
-      return;
+    if (merge.output().uploaded.isDone()) {
+      Futures.awaitResult(merge.output().uploaded);
+      installMerge(merge);
     }
-    Futures.awaitResult(merge.output().uploaded);
+  }
+
+  private void installMerge(Merge merge) {
     merges.remove(merge);
     merge.output().firstPageNumber =
         merge.inputs().stream().mapToLong(input -> input.firstPageNumber).min().orElseThrow();
     members.add(members.indexOf(merge.inputs().getFirst()), merge.output());
     merge.inputs().forEach(this::removeMember);
+  }
+
+  /** The leader does not know the object, so it would never delete it. */
+  private void abandonUpload(Member member) {
+    member.isAbandoned.set(true);
+    var _ =
+        member.uploaded.thenAcceptAsync(
+            run -> files.objectStore().deleteObject(run.describeFile().getUri()), executor);
+  }
+
+  /**
+   * Replaces the newest runs by one if there are too many pending uploads, so that small state
+   * outlasts any outage. No snapshot has named these runs, so nothing needs the upload of their
+   * merge.
+   */
+  private void mergePendingRuns(DeadEntries deadEntries) {
+    List<Member> pending = members.subList(listDurableMembers().size(), members.size());
+    if (pending.size() <= MAX_PENDING_UPLOAD_COUNT) {
+      return;
+    }
+    List<Member> inputs =
+        pending.reversed().stream()
+            .takeWhile(
+                member ->
+                    !member.isRestored
+                        && member.awaitRun().getByteCount() <= files.inlineLimits().maxBytes())
+            .toList()
+            .reversed();
+    if (inputs.size() > MAX_PENDING_UPLOAD_COUNT / 2) {
+      // The runs mostly have the same keys, and the output must stay small enough to be included.
+      startMerge(inputs, deadEntries, Math::max);
+      merges.getLast().output().awaitRun();
+      inputs.forEach(this::abandonUpload);
+      installMerge(merges.getLast());
+    }
   }
 
   private void removeMember(Member member) {
@@ -305,7 +356,10 @@ final class RunSet implements AutoCloseable {
     List<Member> candidates = listDurableMembers();
     // Sizes alone would never merge a large run whose entries have expired or been deleted.
     if (!deadMembers.isEmpty()) {
-      startMerge(deadMembers, deadEntries, LiveFractionEstimator.MAX_DEAD_MERGE_FRACTION);
+      startMerge(
+          deadMembers,
+          deadEntries,
+          (total, size) -> total + (long) (LiveFractionEstimator.MAX_DEAD_MERGE_FRACTION * size));
     }
     MergePolicy policy = new MergePolicy(minRunBytes, deadEntries.canExpireRuns());
     for (int count = 0;
@@ -316,7 +370,8 @@ final class RunSet implements AutoCloseable {
       if (selection == null) {
         return;
       }
-      startMerge(candidates.subList(selection.startIndex(), selection.endIndex()), deadEntries, 1);
+      startMerge(
+          candidates.subList(selection.startIndex(), selection.endIndex()), deadEntries, Long::sum);
     }
   }
 
@@ -326,11 +381,11 @@ final class RunSet implements AutoCloseable {
         run.estimateByteCount(), member.isMerging, recentKeys.overlapsRanges(run.getKeyRanges()));
   }
 
-  /** The output is expected to have at most {@code keptFraction} of the entries. */
-  private void startMerge(List<Member> inputs, DeadEntries deadEntries, double keptFraction) {
+  /** {@code sizeCombiner} estimates the output's size from those of the inputs. */
+  private void startMerge(
+      List<Member> inputs, DeadEntries deadEntries, LongBinaryOperator sizeCombiner) {
     List<SortedRun> runs = inputs.reversed().stream().map(Member::awaitRun).toList();
-    RunLayout layout =
-        RunLayout.planMerge(runs, (total, size) -> total + (long) (keptFraction * size));
+    RunLayout layout = RunLayout.planMerge(runs, sizeCombiner);
     boolean includesOldestRun = inputs.getFirst().equals(members.getFirst());
     if (includesOldestRun
         && members.stream()
@@ -376,15 +431,35 @@ final class RunSet implements AutoCloseable {
     nextQueueIndex = (nextQueueIndex + 1) % uploadQueues.size();
     // A paced merge would delay its queue. It needs uploaded inputs, so merges do not accumulate.
     Executor uploadExecutor = nanosPerByte > 0 ? executor : uploadQueues.get(nextQueueIndex);
+    AtomicBoolean isAbandoned = new AtomicBoolean();
     CompletableFuture<SortedRun> uploaded =
-        written.thenApplyAsync(
-            run -> {
-              checkOpen();
-              files.uploadRun(run, new WritePacer(nanosPerByte, this::checkOpen));
-              return run;
-            },
-            uploadExecutor);
-    return new Member(written, uploaded, false);
+        written.thenApplyAsync(run -> uploadRun(run, nanosPerByte, isAbandoned), uploadExecutor);
+    return new Member(written, uploaded, false, isAbandoned);
+  }
+
+  /**
+   * Waits out an outage for as long as the snapshots include the pending runs. Once a snapshot
+   * needs an upload, its failure lets the job move to a worker that reaches the storage.
+   */
+  private SortedRun uploadRun(SortedRun run, double nanosPerByte, AtomicBoolean isAbandoned) {
+    for (int retryIndex = 0; ; retryIndex++) {
+      checkOpen();
+      if (isAbandoned.get()) {
+        throw new KeelsonException(ErrorCode.CANCELLED, "A merge has replaced the state file");
+      }
+      try {
+        files.uploadRun(run, new WritePacer(nanosPerByte, this::checkOpen));
+        return run;
+      } catch (KeelsonException e) {
+        if (e.getErrorCode() != ErrorCode.SERVICE_UNAVAILABLE
+            || exceedsPendingLimit
+            || describer.isAwaitingUpload()) {
+          throw e;
+        }
+      }
+      LockSupport.parkNanos(
+          TimeUnit.MILLISECONDS.toNanos(UPLOAD_BACKOFF.getDelayMillis(retryIndex)));
+    }
   }
 
   private void checkOpen() {

@@ -37,6 +37,8 @@ final class SnapshotDescriber {
   /** Spares the next snapshot from merging the same runs again. */
   private volatile @Nullable Inclusion lastInclusion;
 
+  private volatile boolean isAwaitingUpload;
+
   SnapshotDescriber(StateFiles files, Executor executor) {
     this.files = files;
     this.executor = executor;
@@ -57,7 +59,9 @@ final class SnapshotDescriber {
     for (Part part : parts) {
       var _ = part.upload().getNow(null); // Throws if the upload has failed.
     }
-    return tryDescribeRuns(parts, uploadedCount)
+    Optional<List<StateFile>> descriptions = tryDescribeRuns(parts, uploadedCount);
+    isAwaitingUpload = descriptions.isEmpty();
+    return descriptions
         .map(CompletableFuture::completedFuture)
         .orElseGet(
             () ->
@@ -65,6 +69,11 @@ final class SnapshotDescriber {
                     .get(uploadedCount)
                     .upload()
                     .thenComposeAsync(_ -> describeOrAwaitUpload(parts), executor));
+  }
+
+  /** Returns whether the current snapshot is too large to include its pending runs. */
+  boolean isAwaitingUpload() {
+    return isAwaitingUpload;
   }
 
   /** Returns nothing if the content to include exceeds the limit. */

@@ -95,7 +95,7 @@ public record StateFiles(
                 upload.write(data, 0, length);
               });
       run.verifyChecksums();
-      upload.complete();
+      upload.completeUniqueName();
     }
   }
 

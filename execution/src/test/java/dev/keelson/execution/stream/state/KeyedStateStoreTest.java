@@ -66,6 +66,7 @@ final class KeyedStateStoreTest {
   private final ExecutorService threads = Executors.newCachedThreadPool();
   private volatile CountDownLatch uploadGate = new CountDownLatch(0);
   private final AtomicInteger uploadCount = new AtomicInteger();
+  private volatile boolean isStorageDown;
   private InlineLimits inlineLimits = InlineLimits.NONE;
 
   @AfterEach
@@ -363,6 +364,54 @@ final class KeyedStateStoreTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void behavesLikeMapThroughOutagesOfStorage(long seed) {
+    inlineLimits = new InlineLimits(64 << 10, Duration.ZERO);
+    Random random = new Random(seed);
+    long[] allKeys = LongStream.range(0, 300).toArray();
+    Map<Long, String> expected = new HashMap<>();
+    try (KeyedStateStore store = openStore("local", ALL_KEY_GROUPS, List.of(), threads)) {
+      for (int version = 0; version < 450; version++) {
+        // The first outage has more snapshots than a store may have pending uploads.
+        isStorageDown = (version >= 10 && version < 350) || (version >= 400 && version < 420);
+        long[] keys = random.longs(1 + random.nextInt(20), 0, 300).distinct().toArray();
+        List<String> values = new ArrayList<>();
+        for (long key : keys) {
+          values.add(random.nextInt(4) == 0 ? null : "v".repeat(random.nextInt(40)) + version);
+          expected.put(key, values.getLast());
+        }
+        store.writeValues(
+            encodeKeys(keys), (BytesColumn) ColumnValues.createColumn(DataType.VARCHAR, values));
+        List<StateFile> files = store.takeSnapshot(KeyExpiry.NEVER, ValueExpiry.NEVER).join();
+
+        if (version % 15 == 14) {
+          try (KeyedStateStore restored =
+              openStore("other-" + version, ALL_KEY_GROUPS, files, threads)) {
+            assertThat(readValues(restored, allKeys))
+                .isEqualTo(LongStream.of(allKeys).mapToObj(expected::get).toList());
+          }
+        }
+      }
+      assertThat(readValues(store, allKeys))
+          .isEqualTo(LongStream.of(allKeys).mapToObj(expected::get).toList());
+    }
+  }
+
+  @Test
+  void failsSnapshotThatNeedsUploadDuringOutage() {
+    inlineLimits = new InlineLimits(64 << 10, Duration.ZERO);
+    isStorageDown = true;
+    try (KeyedStateStore store = openStore("local", ALL_KEY_GROUPS, List.of(), threads)) {
+      addKeys(store, 0, 40_000);
+
+      assertThat(store.takeSnapshot(KeyExpiry.NEVER, ValueExpiry.NEVER))
+          .failsWithin(Duration.ofMinutes(1))
+          .withThrowableThat()
+          .withMessageContaining("The storage is down");
+    }
+  }
+
   @Test
   void boundsUploadsWhileStorageStalls() {
     inlineLimits = new InlineLimits(64 << 10, Duration.ZERO);
@@ -615,6 +664,9 @@ final class KeyedStateStoreTest {
             new Class<?>[] {ObjectStore.class},
             (_, method, arguments) -> {
               if (method.getName().equals("createUpload")) {
+                if (isStorageDown) {
+                  throw new KeelsonException(ErrorCode.SERVICE_UNAVAILABLE, "The storage is down");
+                }
                 if (uploadCount.getAndIncrement() % 3 != 2) {
                   uploadGate.await();
                 }
