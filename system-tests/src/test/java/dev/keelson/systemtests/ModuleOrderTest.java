@@ -83,7 +83,10 @@ class ModuleOrderTest {
         .resideInAPackage("dev.keelson.connectors.table..")
         .should()
         .dependOnClassesThat()
-        .resideInAnyPackage("dev.keelson.connectors.delta..")
+        .resideInAnyPackage(
+            "dev.keelson.connectors.delta..",
+            "dev.keelson.connectors.iceberg..",
+            "org.apache.iceberg..")
         .check(CLASSES);
   }
 

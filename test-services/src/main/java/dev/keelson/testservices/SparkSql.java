@@ -10,9 +10,9 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Apache Spark with Delta Lake, in a separate process on JDK 17. Its start takes about 10 s, so all
- * tests of a JVM share one session, and a test that changes a setting must {@code RESET} it. The
- * session's time zone is UTC, and ANSI mode is on.
+ * Apache Spark with Delta Lake or Iceberg, in a separate process on JDK 17. Its start takes about
+ * 10 s, so all tests of a JVM share one session, and a test that changes a setting must {@code
+ * RESET} it. The session's time zone is UTC, and ANSI mode is on.
  */
 public final class SparkSql {
   private static final List<String> OPENED_PACKAGES =
@@ -24,7 +24,20 @@ public final class SparkSql {
           "java.util",
           "sun.nio.ch",
           "sun.util.calendar");
-  private static final Supplier<EngineProcess> PROCESS = Suppliers.memoize(SparkSql::startProcess);
+  private static final Supplier<EngineProcess> DELTA_PROCESS =
+      Suppliers.memoize(
+          () ->
+              startProcess(
+                  List.of("test-spark"),
+                  "-Dspark.sql.extensions=io.delta.sql.DeltaSparkSessionExtension",
+                  "-Dspark.sql.catalog.spark_catalog=org.apache.spark.sql.delta.catalog.DeltaCatalog",
+                  "-Dspark.databricks.delta.snapshotPartitions=1"));
+  private static final Supplier<EngineProcess> ICEBERG_PROCESS =
+      Suppliers.memoize(
+          () ->
+              startProcess(
+                  List.of("test-spark", "test-spark-iceberg"),
+                  "-Dspark.sql.extensions=org.apache.iceberg.spark.extensions.IcebergSparkSessionExtensions"));
 
   private SparkSql() {}
 
@@ -34,7 +47,12 @@ public final class SparkSql {
    * @throws EngineException if the statement fails
    */
   public static List<List<@Nullable String>> runStatement(String sql) {
-    return PROCESS.get().sendRequest(sql);
+    return DELTA_PROCESS.get().sendRequest(sql);
+  }
+
+  /** Like {@link #runStatement}, in a session with Iceberg. {@code SET} defines its catalogs. */
+  public static List<List<@Nullable String>> runIcebergStatement(String sql) {
+    return ICEBERG_PROCESS.get().sendRequest(sql);
   }
 
   /** Returns the name by which a statement refers to the Delta table in {@code directory}. */
@@ -42,8 +60,12 @@ public final class SparkSql {
     return "delta.`" + directory.toString().replace("`", "``") + "`";
   }
 
-  private static EngineProcess startProcess() {
+  private static EngineProcess startProcess(List<String> jarSets, String... settings) {
     try {
+      List<String> classPath = new ArrayList<>();
+      for (String jarSet : jarSets) {
+        classPath.add(Programs.findCachedFile(jarSet + "/jars") + "/*");
+      }
       List<String> command =
           new ArrayList<>(
               List.of(
@@ -55,7 +77,8 @@ public final class SparkSql {
                   "-Xlog:disable",
                   "-Duser.timezone=UTC",
                   "--class-path",
-                  Programs.findCachedFile("test-spark/jars") + "/*"));
+                  String.join(":", classPath)));
+      command.addAll(List.of(settings));
       OPENED_PACKAGES.forEach(
           name -> command.add("--add-opens=java.base/" + name + "=ALL-UNNAMED"));
       return new EngineProcess("spark", command, "SparkDriver.java");

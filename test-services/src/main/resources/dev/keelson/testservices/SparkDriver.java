@@ -45,10 +45,6 @@ public final class SparkDriver {
         .config("spark.sql.shuffle.partitions", 1)
         // Compiling generated code takes longer than interpreting a test's few rows.
         .config("spark.sql.codegen.wholeStage", false)
-        .config("spark.sql.extensions", "io.delta.sql.DeltaSparkSessionExtension")
-        .config(
-            "spark.sql.catalog.spark_catalog", "org.apache.spark.sql.delta.catalog.DeltaCatalog")
-        .config("spark.databricks.delta.snapshotPartitions", 1)
         .getOrCreate();
   }
 

@@ -9,7 +9,6 @@ import dev.keelson.columnar.TypeKind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import org.apache.parquet.format.LogicalType;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,27 +54,19 @@ record ColumnShape(
       DataType leafType = type != null ? type : LeafType.inferType(node.element()).type();
       return new ColumnShape(leafType, node, node.definitionLevel(), List.of());
     }
-    LogicalType logical = LogicalTypes.resolveLogicalType(node.element());
-    SchemaNode repeated = node.children().getFirst();
-    if (!(logical.isSetLIST() || logical.isSetMAP())
-        || node.children().size() > 1
-        || !repeated.isRepeated()) {
+    if (!node.isCollection()) {
       return resolveRow(node, type);
     }
+    SchemaNode repeated = node.children().getFirst();
     List<SchemaNode> parts = repeated.children();
-    if (logical.isSetMAP() && parts.size() == 2) {
+    boolean isElement = node.hasRepeatedElement();
+    if (!isElement && parts.size() == 2) {
       List<ColumnShape> entry =
           List.of(
               resolveShape(parts.getFirst(), getComponentType(type, 0)),
               resolveShape(parts.getLast(), getComponentType(type, 1)));
       return createCollection(TypeKind.MAP, repeated, type, entry);
     }
-    // Older writers omit the middle level of a list; the format defines how to recognize them.
-    boolean isElement =
-        parts.size() != 1
-            || parts.getFirst().isRepeated()
-            || repeated.getName().equals("array")
-            || repeated.getName().equals(node.getName() + "_tuple");
     ColumnShape element =
         isElement
             ? resolveValue(repeated, getComponentType(type, 0))

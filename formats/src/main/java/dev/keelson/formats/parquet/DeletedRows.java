@@ -1,6 +1,7 @@
 package dev.keelson.formats.parquet;
 
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.formats.FileRead;
 import dev.keelson.formats.parquet.encoding.PageInput;
 import dev.keelson.formats.parquet.encoding.Selection;
 import dev.keelson.protocol.connector.DeletionVector;
@@ -14,7 +15,7 @@ import java.util.zip.CRC32;
 import org.roaringbitmap.PeekableIntIterator;
 import org.roaringbitmap.RoaringBitmap;
 
-/** The rows of a file that a Delta deletion vector marks as deleted. */
+/** The rows of a file that a {@link DeletionVector} marks as deleted. */
 public record DeletedRows(DeletionVector source, RoaringBitmap rowIndexes) {
   private static final int MAGIC = 1681511377;
 
@@ -28,7 +29,22 @@ public record DeletedRows(DeletionVector source, RoaringBitmap rowIndexes) {
     return bytes.order(ByteOrder.BIG_ENDIAN).putInt((int) checksum.getValue()).array();
   }
 
-  static DeletedRows readVector(ObjectStore store, DeletionVector vector) {
+  /**
+   * Returns the deleted rows of {@code read}, which has a vector. With equality deletes, the result
+   * is complete only for the row groups of {@code read}.
+   */
+  static DeletedRows readRows(ObjectStore store, FileRead read) {
+    DeletionVector vector = read.deletionVector().orElseThrow();
+    boolean hasOnlyDeleteFiles =
+        vector.getUri().isEmpty()
+            && vector.getContent().isEmpty()
+            && vector.getPositionFilesCount() + vector.getEqualityDeletesCount() > 0;
+    RoaringBitmap rowIndexes = hasOnlyDeleteFiles ? new RoaringBitmap() : readBitmap(store, vector);
+    new DeleteFileReader(store, read, rowIndexes).addDeletedRows(vector);
+    return new DeletedRows(vector, rowIndexes);
+  }
+
+  private static RoaringBitmap readBitmap(ObjectStore store, DeletionVector vector) {
     ByteBuffer bytes =
         vector.getUri().isEmpty()
             ? vector.getContent().asReadOnlyByteBuffer()
@@ -50,7 +66,7 @@ public record DeletedRows(DeletionVector source, RoaringBitmap rowIndexes) {
     } catch (IOException | BufferUnderflowException e) {
       throw createError(vector, e.toString());
     }
-    return new DeletedRows(vector, rowIndexes);
+    return rowIndexes;
   }
 
   /**

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import dev.keelson.columnar.Column;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.LittleEndian;
@@ -20,6 +21,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnMetaData;
@@ -27,7 +30,12 @@ import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.Util;
 
-/** A file's metadata. Callers do not modify {@code rowGroups}, because instances are shared. */
+/**
+ * A file's metadata. Callers do not modify {@code rowGroups}, because instances are shared.
+ *
+ * @param defaultValues gives the value, as one row, of a column that the file lacks, unless that is
+ *     NULL
+ */
 record ParquetFooter(
     ObjectMetadata file,
     List<RowGroup> rowGroups,
@@ -35,6 +43,7 @@ record ParquetFooter(
     SchemaNode root,
     WriterTraits writer,
     Map<List<String>, String> durationUnits,
+    Function<Field, Optional<Column>> defaultValues,
     int byteCount) {
   static final int MAGIC = 0x31524150; // "PAR1"
   private static final int TRAILER_BYTES = 8;
@@ -189,6 +198,7 @@ record ParquetFooter(
           root,
           WriterTraits.parseTraits(metadata),
           ArrowDurations.parseUnits(metadata),
+          _ -> Optional.empty(),
           bytes.length);
     } catch (IOException | RuntimeException e) {
       throw createFooterError(file, String.valueOf(e.getMessage()));

@@ -72,6 +72,16 @@ public final class ParquetFormat implements FileFormat {
         Optional.empty());
   }
 
+  /** Returns a format for reads, in which no option matters. */
+  static ParquetFormat createReadFormat(ObjectStore store, FieldIdMapping mapping) {
+    return new ParquetFormat(
+        store,
+        CompressionCodec.UNCOMPRESSED,
+        ParquetWriteOptions.DEFAULT,
+        Optional.empty(),
+        Optional.of(new FieldIdResolver(mapping)));
+  }
+
   public ParquetFormat withWriteOptions(ParquetWriteOptions options) {
     return new ParquetFormat(store, codec, options, fileCheck, fieldIds);
   }

@@ -58,6 +58,7 @@ final class ParquetScan implements SplitReader {
   private List<RowFilter> filters = List.of();
   private BatchFilter batchFilter = new BatchFilter(filters);
   private @Nullable DeletedRows deletedRows;
+  private int deletedRowsReadIndex;
   private int readIndex;
   private long fetchedBytes;
   private long reservedPageBytes;
@@ -151,8 +152,11 @@ final class ParquetScan implements SplitReader {
     if (vector == null) {
       return null;
     }
-    if (deletedRows == null || !deletedRows.source().equals(vector)) {
-      deletedRows = DeletedRows.readVector(store, vector);
+    if (deletedRows == null
+        || !deletedRows.source().equals(vector)
+        || (vector.getEqualityDeletesCount() > 0 && deletedRowsReadIndex != entry.readIndex())) {
+      deletedRows = DeletedRows.readRows(store, reads.get(entry.readIndex()));
+      deletedRowsReadIndex = entry.readIndex();
     }
     return deletedRows;
   }

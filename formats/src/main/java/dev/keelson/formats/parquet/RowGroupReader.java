@@ -72,7 +72,7 @@ final class RowGroupReader implements BatchFilter.ColumnSource, AutoCloseable {
     this.cachedFile = rowGroup.cachedFile();
   }
 
-  /** Precedes the first batch. Columns that the file lacks are NULL. */
+  /** Precedes the first batch. Columns that the file lacks have their default values. */
   void openColumns() {
     long byteCount = Math.max(1, footer.getUncompressedBytes(rowGroupIndex, columns));
     boolean isRemote = !ObjectUris.isFileUri(footer.file().uri());
@@ -183,7 +183,11 @@ final class RowGroupReader implements BatchFilter.ColumnSource, AutoCloseable {
   private ColumnReader createReader(Field column, boolean isRemote, long totalBytes) {
     Optional<SchemaNode> node = footer.root().findChild(column.name());
     if (node.isEmpty()) {
-      return (rows, _) -> RowBatches.createNullColumn(column.type().getLayout(), rows.count());
+      Column value = footer.defaultValues().apply(column).orElse(null);
+      return (rows, _) ->
+          value == null
+              ? RowBatches.createNullColumn(column.type().getLayout(), rows.count())
+              : RowBatches.repeatRow(value, 0, rows.count());
     }
     ColumnShape shape = ColumnShape.resolveShape(node.get(), column.type());
     return shape.isLeaf()

@@ -26,8 +26,9 @@ public final class RowPositions {
       }
       positions.add(footer.getFirstRow(rowGroupIndex), endRow);
     }
-    read.deletionVector()
-        .ifPresent(vector -> positions.andNot(DeletedRows.readVector(store, vector).rowIndexes()));
+    if (read.deletionVector().isPresent()) {
+      positions.andNot(DeletedRows.readRows(store, read).rowIndexes());
+    }
     return positions;
   }
 }

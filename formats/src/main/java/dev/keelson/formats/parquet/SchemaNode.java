@@ -67,6 +67,29 @@ record SchemaNode(
     return isLeaf() && path.size() == 1 && !isRepeated();
   }
 
+  /** Returns whether this is a list or a map, whose only child is repeated. */
+  boolean isCollection() {
+    LogicalType logical = LogicalTypes.resolveLogicalType(element);
+    return (logical.isSetLIST() || logical.isSetMAP())
+        && children.size() == 1
+        && children.getFirst().isRepeated();
+  }
+
+  /**
+   * Returns whether the repeated child of this collection is the element of a list. Older writers
+   * omit the middle level; the format defines how to recognize them.
+   */
+  boolean hasRepeatedElement() {
+    SchemaNode repeated = children.getFirst();
+    if (repeated.children.size() == 2 && LogicalTypes.resolveLogicalType(element).isSetMAP()) {
+      return false;
+    }
+    return repeated.children.size() != 1
+        || repeated.children.getFirst().isRepeated()
+        || repeated.getName().equals("array")
+        || repeated.getName().equals(getName() + "_tuple");
+  }
+
   /** Returns whether the writer saw only NULLs in this subtree, and so could not choose a type. */
   boolean isUntyped() {
     return getLeaves().stream()

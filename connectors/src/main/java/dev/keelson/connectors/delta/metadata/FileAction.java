@@ -115,7 +115,7 @@ public record FileAction(String tableUri, String uri, JsonNode action, boolean i
   }
 
   @Override
-  public long getCreationMillis() {
+  public long getCreationOrder() {
     return action.path("modificationTime").asLong();
   }
 

@@ -13,7 +13,7 @@ import java.util.function.Consumer;
 public interface LogCommit {
   long getVersion();
 
-  /** Returns -1 for the first commit of a table. */
+  /** Returns -1 if the table did not exist before, or the format no longer knows that version. */
   long getParentVersion();
 
   /** Distinguishes the commit from that with the same version in a table that was created again. */

@@ -26,8 +26,8 @@ public interface TableFile {
   /** Returns 0 for a tombstone that omits the size. */
   long getSize();
 
-  /** Returns when the file was added. It orders the files of one table. */
-  long getCreationMillis();
+  /** Returns a number, such as a time, that is higher for a file that was added later. */
+  long getCreationOrder();
 
   /**
    * Returns values that are equal for files of one partition. Only {@link FileCodec} knows which
@@ -38,7 +38,7 @@ public interface TableFile {
   /** Returns the number of stored rows, including the deleted ones. */
   OptionalLong findRowCount();
 
-  /** Returns how many of the stored rows are deleted. It is positive if any may be. */
+  /** Returns an upper bound of how many stored rows are deleted. For a vector it is exact. */
   long getDeletedRowCount();
 
   /** Returns which of the stored rows a reader must skip. */

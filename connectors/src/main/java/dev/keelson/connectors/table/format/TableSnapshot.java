@@ -27,6 +27,13 @@ public interface TableSnapshot {
 
   TableMetadata getMetadata();
 
+  /**
+   * Returns false if the metadata has changed after the version's commit, without a new version.
+   */
+  default boolean hasMetadataOfCommit() {
+    return true;
+  }
+
   TableMarkers getMarkers();
 
   /** Throws unless the table exists, and has only features that Keelson can read. */

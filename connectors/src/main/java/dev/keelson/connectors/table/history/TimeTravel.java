@@ -30,7 +30,7 @@ public record TimeTravel(TableFormat format, TableSnapshot latest) {
         version.hasNumber()
             ? version.getNumber()
             : findVersionAt(Math.floorDiv(version.getTimeMicros(), 1000));
-    if (number == latest.getVersion()) {
+    if (number == latest.getVersion() && latest.hasMetadataOfCommit()) {
       return latest;
     }
     if (number < 0 || number > latest.getVersion()) {

@@ -10,7 +10,7 @@ import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.TypeKind;
-import dev.keelson.connectors.encoding.RowKeys;
+import dev.keelson.formats.RowKeys;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;

@@ -14,7 +14,7 @@ final class LastFileTracker {
   private final long lastFileId;
   private boolean isRemoved;
   private long newestFileId;
-  private long newestMillis = Long.MIN_VALUE;
+  private long newestOrder = Long.MIN_VALUE;
 
   LastFileTracker(TableSnapshot snapshot) {
     lastFileId = snapshot.getMarkers().getLastFileId();
@@ -34,9 +34,9 @@ final class LastFileTracker {
    * it too.
    */
   void recordLiveFile(TableFile file) {
-    long timeMillis = file.getCreationMillis();
-    if (lastFileId != 0 && timeMillis >= newestMillis) {
-      newestMillis = timeMillis;
+    long creationOrder = file.getCreationOrder();
+    if (lastFileId != 0 && creationOrder >= newestOrder) {
+      newestOrder = creationOrder;
       newestFileId = computeFileId(file.getUri());
     }
   }

@@ -1,4 +1,4 @@
-package dev.keelson.connectors.encoding;
+package dev.keelson.formats;
 
 import com.google.protobuf.ByteString;
 import dev.keelson.columnar.ByteWriter;
