@@ -104,7 +104,7 @@ The same mapping carries Iceberg's name mapping and default values. It also made
 
 `IcebergFuzzTest` compares with Spark under schema and partition evolution and all three kinds of deletes, and checks that pruning keeps every matching row.
 Four of its first twelve seeds failed because Spark 4.1.3 with Iceberg 1.12.0 returned more rows. In the seed that was traced, these were exactly the keys of an equality delete, which Spark had omitted in an earlier query.
-With `spark.sql.iceberg.executor-cache.enabled` off, Spark agrees on all four. A wrong guess was that the library loses the partition values of a dropped source column; a test shows that it keeps them.
+With `spark.sql.iceberg.executor-cache.enabled` off, Spark agrees on all four, and on 24 other seeds. A wrong guess was that the library loses the partition values of a dropped source column; a test shows that it keeps them.
 
 ## What is left
 
@@ -121,3 +121,4 @@ With `spark.sql.iceberg.executor-cache.enabled` off, Spark agrees on all four. A
 5. **Equality deletes are read again for each split,** in sets of 8 MB that no reservation covers. A table with thousands of such files needs a shared, reserved map per partition, and pruning by their bounds.
 6. **Every split repeats the field ids,** with about 10 bytes and the name per field. Wide tables need them once per scan, as do the stored names of Delta's column mapping.
 7. Unsupported columns (nanosecond timestamps, variants, nested defaults) refuse their table instead of being hidden. PyIceberg is not yet an oracle.
+8. A stream's upsert into a small table reads the file of its previous commit back, with four sequential requests. The committer could keep those rows; see `commit-pipeline.md`.
