@@ -15,6 +15,16 @@ Every append waits for the leader's disk. With 0.5 s per `fsync` on the leader, 
 The leader resigns after five checks, a second apart, in which its sync takes at least 200 ms and five times as long as on a majority of the group. A pending sync counts with its age.
 It stops its heartbeats instead of stepping down, because a step-down writes to the disk.
 
+## Result
+
+One run on a loaded machine, with a delay injected into the leader's `fsync`. The totals were exact.
+
+| Delay | Before | Now |
+|---|---|---|
+| 3 s on the leader, for 40 s | An `INSERT` took 29 s, and the lag p99 was 12 s | Another master led; the median `INSERT` took 0.28 s, and the lag p99 was 7.2 s |
+| 0.5 s on the leader, for 12 s | An `INSERT` took 5 s for as long as the delay lasted | Another master led by the end. Both `INSERT`s began before that; the slower took 5.7 s. |
+| 3 s on a follower | No effect | No effect, and no election |
+
 ## What is left
 
 Confirming the leadership for a read still appends an entry. Heartbeats would suffice (ReadIndex).

@@ -1,4 +1,4 @@
-# Streams that outlast an outage of the storage
+# Jobs that outlast an outage of the storage
 
 ## Problem
 
@@ -11,6 +11,12 @@ That keeps the move off a worker that alone cannot reach the storage.
 
 Each checkpoint adds a run with an open file, and a store allows 160 pending uploads, which is 5 minutes at an interval of 2 s. At that limit the task merges the pending runs into one and abandons their uploads.
 
+## Batch jobs
+
+A batch job failed after 602 s of an outage with only its last task left, because the limit was a constant of 10 minutes. A separate suspended state was not needed: a task that waits for its retry holds no slot,
+the job's outputs stay on the workers, and its status names the error. The limit is now `batch.outage-timeout`, 6 hours by default, which is about as long as a nightly job's result is still useful.
+The delay between retries grows to a twentieth of the outage, up to 30 s, because a task that writes a sink repeats its computation before it fails. The wait for disk space keeps its 10 minutes.
+
 ## What failed
 
 - The first version merged in the background from 64 pending runs on. Its inputs could be uploaded and named by a snapshot meanwhile, which needed a second rule for installing a merge. A merge on the task's thread at the limit has no such race, and its inputs are small.
@@ -20,4 +26,4 @@ Each checkpoint adds a run with an open file, and a store allows 160 pending upl
 
 - A restart during the outage needs the storage, unless all runs are on the same worker's disk.
 - Nothing in the job's status says that its uploads are failing.
-- A batch job still fails after 10 minutes of an outage. It should be suspended until a deadline that the job sets (`FailurePolicy`).
+- A batch job that reaches its timeout, or fails for another reason, still loses its finished stages. A resume of a corrected script could adopt stages with equal plans and pinned inputs.

@@ -33,12 +33,15 @@ final class FailurePolicy {
   private static final int WORKERS_PER_CRASH_RESTART = 8;
   private static final long UNREPORTED_ATTEMPT_TIMEOUT_MILLIS =
       MembershipSettings.DEFAULT.lostTimeoutMillis();
-  private static final long MAX_OUTAGE_MILLIS = 10 * 60_000;
+  private static final long DISK_SPACE_TIMEOUT_MILLIS = 10 * 60_000;
   // A longer attempt may have worked for most of its time, between two separate outages.
   private static final long MAX_OUTAGE_MILLIS_PER_ATTEMPT = 60_000;
 
   private static final long MIN_RETRY_DELAY_MILLIS = 250;
   private static final long MAX_RETRY_DELAY_MILLIS = 5_000;
+  // A retry can repeat a task's computation, so a long outage gets fewer of them.
+  private static final long LONG_OUTAGE_RETRY_DELAY_MILLIS = 30_000;
+  private static final int OUTAGE_MILLIS_PER_DELAY_MILLI = 20;
   private static final long COPY_RETRY_DELAY_MILLIS = 1_000;
 
   // Long enough for an eviction to reach the workers, and for their next disk usage reports.
@@ -88,7 +91,7 @@ final class FailurePolicy {
     } else if (code.getCategory() == ErrorCode.Category.EXTERNAL) {
       task.getOrCreateFailures().addFailedWorker(attempt.worker, true);
       attempt.worker.outage.recordFailure(task.stage.key);
-      delayRetry(task, failure, nowMillis);
+      delayRetry(task, failure, job.options.outageTimeoutMillis(), nowMillis);
     } else if (attempt.kind == Assignment.Kind.DOWNLOAD) {
       task.isUploadCorrupt = true;
     } else {
@@ -129,7 +132,8 @@ final class FailurePolicy {
         || evictor.tryEvictDescendants(task.stage, nowMillis)) {
       scheduleRetry(task, failure, nowMillis + DISK_RETRY_DELAY_MILLIS);
     } else if (expectsFreeSpace(task.stage.job, history.firstDiskFailureMillis)) {
-      delayRetry(task, addDiskRequirement(task.stage.job, failure), nowMillis);
+      delayRetry(
+          task, addDiskRequirement(task.stage.job, failure), DISK_SPACE_TIMEOUT_MILLIS, nowMillis);
     } else {
       failJob(
           task,
@@ -360,7 +364,7 @@ final class FailurePolicy {
     }
   }
 
-  private void delayRetry(ScheduledTask task, Failure failure, long nowMillis) {
+  private void delayRetry(ScheduledTask task, Failure failure, long timeoutMillis, long nowMillis) {
     FailureHistory history = task.getOrCreateFailures();
     if (history.lastOutageFailureMillis != Attempt.NEVER) {
       history.outageMillis +=
@@ -368,10 +372,13 @@ final class FailurePolicy {
     }
     history.lastOutageFailureMillis = nowMillis;
     long outageMillis = history.outageMillis;
-    if (outageMillis > MAX_OUTAGE_MILLIS) {
+    if (outageMillis > timeoutMillis) {
       failJob(task, failure, "kept failing for %d s".formatted(outageMillis / 1000));
     }
-    long delayMillis = Math.clamp(outageMillis, MIN_RETRY_DELAY_MILLIS, MAX_RETRY_DELAY_MILLIS);
+    long delayMillis =
+        Math.max(
+            Math.clamp(outageMillis, MIN_RETRY_DELAY_MILLIS, MAX_RETRY_DELAY_MILLIS),
+            Math.min(outageMillis / OUTAGE_MILLIS_PER_DELAY_MILLI, LONG_OUTAGE_RETRY_DELAY_MILLIS));
     scheduleRetry(task, failure, nowMillis + random.nextLong(delayMillis / 2, delayMillis));
   }
 

@@ -12,11 +12,16 @@ import java.util.Map;
  *     stage for the stage to get a lineage checkpoint
  */
 record SchedulingOptions(
-    int weight, boolean allowsCheckpoints, double minRecomputationSeconds, boolean pushesShuffles) {
+    int weight,
+    long outageTimeoutMillis,
+    boolean allowsCheckpoints,
+    double minRecomputationSeconds,
+    boolean pushesShuffles) {
 
   static SchedulingOptions parseOptions(Map<String, String> options) {
     return new SchedulingOptions(
         CommonOptions.WEIGHT.getValue(options),
+        BatchOptions.OUTAGE_TIMEOUT.getValue(options).toMillis(),
         BatchOptions.LINEAGE_CHECKPOINT_MODE.getValue(options) != LineageCheckpointMode.OFF,
         BatchOptions.MIN_RECOMPUTATION_SECONDS.getValue(options),
         BatchOptions.SHUFFLE_STRATEGY.getValue(options) == BatchOptions.ShuffleStrategy.PUSH);

@@ -479,9 +479,24 @@ class RetrySimulationTest {
   }
 
   @Test
-  void failsAJobAfterALongOutage() {
+  void keepsFinishedTasksThroughAnOutageOfAnHour() {
     SimulatedCluster cluster = new SimulatedCluster(SEED, 4, 1, 1);
-    SimulatedJob job = cluster.submitJob(JobShape.createChain(1, 1, 1_000));
+    SimulatedJob job = cluster.submitJob(JobShape.createChain(3, 8, 1_000));
+    cluster.waitUntil(() -> job.finishedRunCounts.size() >= 12);
+
+    injectOutage(cluster, 3_600_000);
+
+    cluster.waitForSuccess(job);
+    assertThat(job.getDurationMillis()).isBetween(3_600_000L, 3_660_000L);
+    assertThat(job.finishedRunCounts.values()).hasSize(24).containsOnly(1);
+  }
+
+  @Test
+  void failsAJobAfterItsOutageTimeout() {
+    SimulatedCluster cluster = new SimulatedCluster(SEED, 4, 1, 1);
+    SimulatedJob job =
+        cluster.submitJob(
+            JobShape.createChain(1, 1, 1_000), Map.of("batch.outage-timeout", "10 min"));
 
     injectOutage(cluster, 660_000);
 
@@ -492,7 +507,9 @@ class RetrySimulationTest {
   @Test
   void countsNoOutageWhileATaskRunsBetweenTwoShortOutages() {
     SimulatedCluster cluster = new SimulatedCluster(SEED, 4, 1, 1);
-    SimulatedJob job = cluster.submitJob(JobShape.createChain(1, 1, 1_000_000));
+    SimulatedJob job =
+        cluster.submitJob(
+            JobShape.createChain(1, 1, 1_000_000), Map.of("batch.outage-timeout", "10 min"));
     injectOutage(cluster, 3_000);
     cluster.advanceTime(700_000);
     cluster.crashWorker(findBusyHost(cluster));
