@@ -33,6 +33,9 @@ The table has the decoder's nanoseconds per record, as the best of 400 passes ov
 
 The third shape is scanned a second time to hash its names, which selects a cached decision. Hashing during the first scan would remove most of that cost.
 
+The first version also stopped the running stream jobs of earlier releases, which an upgrade of a real cluster showed. Some of those jobs are right, since the rules are resemblances.
+A stored plan without `refuses_ambiguous_records` therefore keeps its NULLs until the job is resumed.
+
 ## The other fixes
 
 | Case | Cause | Choice |
@@ -50,7 +53,7 @@ The third shape is scanned a second time to hash its names, which selects a cach
 
 ## Defaults that need a statement of the user
 
-These cases cannot be decided from the input. The first two stop no stream job that an earlier release has started, because such a job is probably right: its plan lacks `checks_producer_settings`.
+These cases cannot be decided from the input. The first two stop no stream job that an earlier release has started, because such a job is probably right: its plan lacks `refuses_ambiguous_records`.
 
 | Case | New default | What it misses |
 |---|---|---|

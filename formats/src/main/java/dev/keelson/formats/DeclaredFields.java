@@ -1,5 +1,6 @@
 package dev.keelson.formats;
 
+import dev.keelson.spi.TableOptions;
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.ImmutableSortedSet;
 import com.google.common.collect.Lists;
@@ -52,10 +53,27 @@ public final class DeclaredFields {
 
   private final Set<String> names;
 
+  private final boolean acceptsAllRecords;
+
   public DeclaredFields(List<Field> fields) {
+    this(fields, false);
+  }
+
+  /** Finds nothing for a table that {@linkplain TableOptions#acceptsAmbiguousRecords is exempt}. */
+  public DeclaredFields(List<Field> columns, TableOptions options) {
+    this(columns, options.acceptsAmbiguousRecords());
+  }
+
+  private DeclaredFields(List<Field> fields, boolean acceptsAllRecords) {
+    this.acceptsAllRecords = acceptsAllRecords;
     names =
         ImmutableSortedSet.copyOf(
             String.CASE_INSENSITIVE_ORDER, Lists.transform(fields, Field::name));
+  }
+
+  /** Returns the declaration of a ROW inside one of these fields. */
+  public DeclaredFields declareNestedFields(List<Field> fields) {
+    return new DeclaredFields(fields, acceptsAllRecords);
   }
 
   public static boolean isEnvelopeName(String name) {
@@ -78,6 +96,9 @@ public final class DeclaredFields {
 
   /** Returns whether an undeclared name differs from a declared one only in case and separators. */
   public boolean isSimilarName(String declaredName, String storedName) {
+    if (acceptsAllRecords) {
+      return false;
+    }
     String letters = SEPARATORS.removeFrom(storedName);
     return !letters.isEmpty()
         && letters.equalsIgnoreCase(SEPARATORS.removeFrom(declaredName))
@@ -91,7 +112,7 @@ public final class DeclaredFields {
       List<Field> children = listRowFields(field.type());
       Optional<String> error =
           match.isPresent()
-              ? new DeclaredFields(children).findSimilarName(children, match.get().fields())
+              ? declareNestedFields(children).findSimilarName(children, match.get().fields())
               : storedFields.stream()
                   .filter(stored -> isSimilarName(field.name(), stored.name()))
                   .map(stored -> describeSimilarName(field.name(), stored.name()))
@@ -117,6 +138,9 @@ public final class DeclaredFields {
    * than the record. Events of other types often nest single columns, and are no envelopes.
    */
   public Optional<Envelope> findEnvelope(List<Field> readColumns, List<StoredField> recordFields) {
+    if (acceptsAllRecords) {
+      return Optional.empty();
+    }
     List<String> missingNames =
         readColumns.stream()
             .map(Field::name)

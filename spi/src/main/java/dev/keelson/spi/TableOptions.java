@@ -41,8 +41,8 @@ public final class TableOptions {
   /**
    * Returns whether a running job of an earlier release reads the table, which no new check stops.
    */
-  public boolean assumesProducerSettings() {
-    return table.getAssumesProducerSettings();
+  public boolean acceptsAmbiguousRecords() {
+    return table.getAcceptsAmbiguousRecords();
   }
 
   public Optional<String> findString(String key) {

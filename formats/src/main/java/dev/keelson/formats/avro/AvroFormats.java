@@ -29,7 +29,7 @@ public final class AvroFormats {
     Schema schema =
         parseSchemaOption(options, key, columns)
             .orElseGet(() -> deriveSchema(options, key, columns, notNullNames));
-    return readColumns -> new PlainDecoder(schema, readColumns);
+    return readColumns -> new PlainDecoder(new AvroReaders(new DeclaredFields(columns, options)), schema, readColumns);
   }
 
   /** Each record names its writer schema in a schema registry. */
@@ -39,7 +39,7 @@ public final class AvroFormats {
         SchemaRegistry.parseOptions(options, prefix, SchemaRegistry.SchemaType.AVRO);
     Schema readerSchema = parseSchemaOption(options, prefix + "schema", columns).orElse(null);
     return readColumns ->
-        new ConfluentDecoder(registry, readerSchema, new DeclaredFields(columns), readColumns);
+        new ConfluentDecoder(registry, readerSchema, new AvroReaders(new DeclaredFields(columns, options)), readColumns);
   }
 
   private static Optional<Schema> parseSchemaOption(
@@ -115,11 +115,10 @@ public final class AvroFormats {
     private final AvroReader reader;
     private final BinaryInput input = new BinaryInput();
 
-    PlainDecoder(Schema schema, List<Field> columns) {
+    PlainDecoder(AvroReaders resolver, Schema schema, List<Field> columns) {
       super(columns);
       reader =
-          AvroReaders.createRecordReader(
-              schema, null, new DeclaredFields(columns), columns, getSinks());
+          resolver.createRecordReader(schema, null, columns, getSinks());
     }
 
     @Override

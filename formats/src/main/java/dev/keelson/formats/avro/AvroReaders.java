@@ -38,17 +38,21 @@ import org.jspecify.annotations.Nullable;
  * own record malformed, because it may be in a branch of a union that other records never use.
  */
 final class AvroReaders {
-  private AvroReaders() {}
+  /** Those of the table, or of the ROW that is being resolved. */
+  private final DeclaredFields declaredColumns;
+
+  AvroReaders(DeclaredFields declaredColumns) {
+    this.declaredColumns = declaredColumns;
+  }
 
   /**
    * Matches the fields of a record with {@code columns} by name or alias. A column without a field
    * has its default in {@code readerSchema}, or is NULL. The record is malformed if such a column
    * has a field with a similar name.
    */
-  static AvroReader createRecordReader(
+  AvroReader createRecordReader(
       Schema writerSchema,
       @Nullable Schema readerSchema,
-      DeclaredFields declaredColumns,
       List<Field> columns,
       List<ValueSink> sinks) {
     List<Schema.Field> fields = writerSchema.getFields();
@@ -98,10 +102,9 @@ final class AvroReaders {
   }
 
   /** Describes a field of {@code writerSchema} that holds the row, if there is one. */
-  static Optional<String> findEnvelopeError(
+  Optional<String> findEnvelopeError(
       Schema writerSchema,
       @Nullable Schema readerSchema,
-      DeclaredFields declaredColumns,
       List<Field> columns) {
     return declaredColumns
         .findEnvelope(
@@ -159,7 +162,7 @@ final class AvroReaders {
         .orElse(null);
   }
 
-  private static AvroReader createDefaultReader(Schema.@Nullable Field field, ValueSink sink) {
+  private AvroReader createDefaultReader(Schema.@Nullable Field field, ValueSink sink) {
     if (field == null || !field.hasDefaultValue()) {
       return _ -> sink.writeNull();
     }
@@ -179,7 +182,7 @@ final class AvroReaders {
     return _ -> reader.readValue(constant.setRecord(bytes, 0, length));
   }
 
-  private static AvroReader createReader(
+  private AvroReader createReader(
       Schema schema, @Nullable Schema readerSchema, ValueSink sink) {
     TypeKind kind = sink.getType().kind();
     Schema branch = findBranch(readerSchema, schema);
@@ -249,7 +252,7 @@ final class AvroReaders {
         .orElse(null);
   }
 
-  private static AvroReader createUnionReader(
+  private AvroReader createUnionReader(
       Schema schema, @Nullable Schema readerSchema, ValueSink sink) {
     AvroReader[] branches =
         schema.getTypes().stream()
@@ -320,13 +323,10 @@ final class AvroReaders {
     };
   }
 
-  private static AvroReader createRowReader(
+  private AvroReader createRowReader(
       Schema schema, @Nullable Schema readerSchema, ValueSink sink) {
     AvroReader fields =
-        createRecordReader(
-            schema,
-            readerSchema,
-            new DeclaredFields(sink.getType().fields()),
+        new AvroReaders(declaredColumns.declareNestedFields(sink.getType().fields())).createRecordReader(schema, readerSchema,
             sink.getType().fields(),
             sink.listChildren());
     return input -> {
@@ -335,7 +335,7 @@ final class AvroReaders {
     };
   }
 
-  private static AvroReader createMapReader(
+  private AvroReader createMapReader(
       Schema schema, @Nullable Schema readerSchema, ValueSink sink) {
     AvroReader key =
         createReader(Schema.create(Schema.Type.STRING), null, sink.listChildren().getFirst());

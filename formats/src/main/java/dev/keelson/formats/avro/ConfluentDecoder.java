@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** Decodes records that are the byte 0, a big-endian schema id and an Avro value. */
 final class ConfluentDecoder extends SequentialDecoder {
   private final @Nullable Schema readerSchema;
-  private final DeclaredFields declaredColumns;
+  private final AvroReaders resolver;
   private final List<Field> columns;
   private final BinaryInput input = new BinaryInput();
   private final SchemaCache<AvroReader> readers;
@@ -22,11 +22,11 @@ final class ConfluentDecoder extends SequentialDecoder {
   ConfluentDecoder(
       SchemaRegistry registry,
       @Nullable Schema readerSchema,
-      DeclaredFields declaredColumns,
+      AvroReaders resolver,
       List<Field> columns) {
     super(columns);
     this.readerSchema = readerSchema;
-    this.declaredColumns = declaredColumns;
+    this.resolver = resolver;
     this.columns = columns;
     readers = new SchemaCache<>(registry, this::parseSchema, ConfluentDecoder::createFailingReader);
   }
@@ -58,12 +58,12 @@ final class ConfluentDecoder extends SequentialDecoder {
           branches[AvroSkipper.checkIndex(record.readZigzag(), branches.length)].readValue(record);
     }
     return schema.getType() == Schema.Type.RECORD
-        ? AvroReaders.findEnvelopeError(schema, readerSchema, declaredColumns, columns)
+        ? resolver.findEnvelopeError(schema, readerSchema, columns)
             .map(ConfluentDecoder::createFailingReader)
             .orElseGet(
                 () ->
-                    AvroReaders.createRecordReader(
-                        schema, readerSchema, declaredColumns, columns, getSinks()))
+                    resolver.createRecordReader(
+                        schema, readerSchema, columns, getSinks()))
         : createFailingReader(
             "the Avro value has the type %s; expected a record"
                 .formatted(schema.getType().getName()));

@@ -98,7 +98,7 @@ final class DebeziumDecoder extends SequentialDecoder {
     columnNames = columns.stream().map(Field::name).toList();
     before = new MemberLocator(columnNames);
     after = new MemberLocator(columnNames);
-    after.setDeclaredFields(new DeclaredFields(TypeCodec.decodeFields(table.getColumnsList())));
+    after.setDeclaredFields(format.getDeclaredColumns());
     sourceFields =
         Stream.concat(
                 Stream.of("ts_ms", "sequence", "txId", "db", "schema", "table"),

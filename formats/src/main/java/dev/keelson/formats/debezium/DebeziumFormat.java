@@ -1,5 +1,7 @@
 package dev.keelson.formats.debezium;
 
+import dev.keelson.protocol.TypeCodec;
+import dev.keelson.formats.DeclaredFields;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableMap;
@@ -44,6 +46,7 @@ public final class DebeziumFormat implements RecordFormat {
           "ms", TimeUnit.MILLISECONDS, "us", TimeUnit.MICROSECONDS, "ns", TimeUnit.NANOSECONDS);
 
   private final TableDefinition table;
+  private final DeclaredFields declaredColumns;
   private final String optionPrefix;
   private final Optional<Boolean> includesSchema;
   private final Optional<String> decimalMode;
@@ -59,6 +62,7 @@ public final class DebeziumFormat implements RecordFormat {
   /** The keys of the options start with {@code optionPrefix}. */
   public DebeziumFormat(TableOptions options, String optionPrefix, TableDefinition table) {
     this.table = table;
+    declaredColumns = new DeclaredFields(TypeCodec.decodeFields(table.getColumnsList()), options);
     this.optionPrefix = optionPrefix;
     includesSchema = options.findBoolean(optionPrefix + "schema-include");
     options.getChoice(optionPrefix + "timestamp-format.standard", "SQL", "ISO-8601");
@@ -73,7 +77,7 @@ public final class DebeziumFormat implements RecordFormat {
         options.getChoice(optionPrefix + AMBIGUOUS_CHANGES, "fail", "apply").equals("apply");
     knowsReplacementOfNulls =
         options.findBoolean(optionPrefix + REPLACED_NULLS).isPresent()
-            || options.assumesProducerSettings();
+            || options.acceptsAmbiguousRecords();
     binaryMode =
         options
             .findString(optionPrefix + BINARY_MODE)
@@ -124,6 +128,10 @@ public final class DebeziumFormat implements RecordFormat {
   /** Returns the connector's {@code binary.handling.mode}, if the user has declared it. */
   Optional<String> findBinaryMode() {
     return binaryMode;
+  }
+
+  DeclaredFields getDeclaredColumns() {
+    return declaredColumns;
   }
 
   String getOptionPrefix() {

@@ -1,5 +1,6 @@
 package dev.keelson.formats.debezium;
 
+import dev.keelson.formats.json.JsonFormat;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.primitives.Bytes;
@@ -81,8 +82,9 @@ final class FieldConverter {
     parser = new ValueParser(column.name(), type);
     placeholders =
         listPlaceholders(type).stream().map(json -> json.getBytes(UTF_8)).toArray(byte[][]::new);
+    List<Field> wrapper = List.of(new Field("value", type));
     nestedDecoder =
-        type.fields().isEmpty() ? null : new JsonDecoder(List.of(new Field("value", type)));
+        type.fields().isEmpty() ? null : JsonFormat.createDefaultFormat(format.getDeclaredColumns().declareNestedFields(wrapper)).createDecoder(wrapper);
   }
 
   /**

@@ -1,5 +1,6 @@
 package dev.keelson.formats.json;
 
+import dev.keelson.formats.DeclaredFields;
 import dev.keelson.columnar.ByteWriter;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.text.JsonScanner;
@@ -10,9 +11,9 @@ final class ArrayNode extends NestedNode {
   private final ValueNode elements;
   private int elementCount;
 
-  ArrayNode(String columnName, DataType type, int depth) {
+  ArrayNode(String columnName, DataType type, int depth, DeclaredFields parent) {
     super(columnName, type, depth);
-    elements = createNode(columnName, type.fields().getFirst().type(), depth + 1);
+    elements = createNode(columnName, type.fields().getFirst().type(), depth + 1, parent);
   }
 
   @Override

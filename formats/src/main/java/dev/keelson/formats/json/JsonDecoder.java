@@ -43,7 +43,7 @@ public final class JsonDecoder implements RecordDecoder {
 
   /** Decodes a table that has only {@code columns}, and the default options. */
   public JsonDecoder(List<Field> columns) {
-    this(JsonFormat.createDefaultFormat(columns), columns);
+    this(JsonFormat.createDefaultFormat(new DeclaredFields(columns)), columns);
   }
 
   JsonDecoder(JsonFormat format, List<Field> columns) {

@@ -32,32 +32,32 @@ public final class JsonFormat implements RecordFormat {
   private final Container container;
 
   private JsonFormat(
-      List<Field> columns, String prefix, Optional<String> path, Container container) {
-    declaredColumns = new DeclaredFields(columns);
+      DeclaredFields declaredColumns, String prefix, Optional<String> path, Container container) {
+    this.declaredColumns = declaredColumns;
     rowPathKey = prefix + ROW_PATH;
     rowPath = path.map(Splitter.on('.')::splitToList).orElse(List.of());
     this.container = container;
   }
 
   /** Returns the format of single records without options. */
-  static JsonFormat createDefaultFormat(List<Field> columns) {
+  public static JsonFormat createDefaultFormat(DeclaredFields columns) {
     return new JsonFormat(columns, "", Optional.empty(), Container.OTHER);
   }
 
   static JsonFormat parseFileOptions(TableOptions options, List<Field> columns) {
-    return new JsonFormat(columns, "", parseRowPath(options, ""), Container.FILE);
+    return new JsonFormat(new DeclaredFields(columns, options), "", parseRowPath(options, ""), Container.FILE);
   }
 
   /** The keys of the options start with {@code prefix}, which is empty or ends with a dot. */
   public static JsonFormat parseTopicOptions(
       TableOptions options, String prefix, List<Field> columns) {
-    return createTopicFormat(columns, prefix, parseRowPath(options, prefix));
+    return new JsonFormat(new DeclaredFields(columns, options), prefix, parseRowPath(options, prefix), Container.TOPIC);
   }
 
   /** Like {@link #parseTopicOptions}, for a {@code rowPath} that has been validated. */
   public static JsonFormat createTopicFormat(
       List<Field> columns, String prefix, Optional<String> rowPath) {
-    return new JsonFormat(columns, prefix, rowPath, Container.TOPIC);
+    return new JsonFormat(new DeclaredFields(columns), prefix, rowPath, Container.TOPIC);
   }
 
   private static Optional<String> parseRowPath(TableOptions options, String prefix) {

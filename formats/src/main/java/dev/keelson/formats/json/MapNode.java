@@ -1,5 +1,6 @@
 package dev.keelson.formats.json;
 
+import dev.keelson.formats.DeclaredFields;
 import dev.keelson.columnar.ByteWriter;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ValueOrder;
@@ -39,10 +40,10 @@ final class MapNode extends NestedNode {
     }
   }
 
-  MapNode(String columnName, DataType type, int depth) {
+  MapNode(String columnName, DataType type, int depth, DeclaredFields parent) {
     super(columnName, type, depth);
-    keys = createNode(columnName, type.fields().getFirst().type(), depth + 1);
-    values = createNode(columnName, type.fields().getLast().type(), depth + 1);
+    keys = createNode(columnName, type.fields().getFirst().type(), depth + 1, parent);
+    values = createNode(columnName, type.fields().getLast().type(), depth + 1, parent);
   }
 
   @Override

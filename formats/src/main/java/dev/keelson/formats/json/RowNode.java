@@ -1,5 +1,6 @@
 package dev.keelson.formats.json;
 
+import dev.keelson.formats.DeclaredFields;
 import dev.keelson.columnar.ByteWriter;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.NestedValues;
@@ -13,9 +14,9 @@ final class RowNode extends NestedNode {
   private final GroupScanner groupScanner;
   private final boolean[] isFieldUnread;
 
-  RowNode(String columnName, DataType type, int depth) {
+  RowNode(String columnName, DataType type, int depth, DeclaredFields parent) {
     super(columnName, type, depth);
-    scanner = ObjectScanner.createForRows(columnName, type.fields(), depth + 1);
+    scanner = ObjectScanner.createForRows(columnName, type.fields(), depth + 1, parent);
     groupScanner = new GroupScanner(scanner);
     isFieldUnread = new boolean[type.fields().size()];
   }

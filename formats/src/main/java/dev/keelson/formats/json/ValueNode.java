@@ -1,5 +1,6 @@
 package dev.keelson.formats.json;
 
+import dev.keelson.formats.DeclaredFields;
 import dev.keelson.columnar.ByteWriter;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.KeelsonException;
@@ -32,11 +33,12 @@ abstract sealed class ValueNode permits ScalarNode, NestedNode {
     this.depth = depth;
   }
 
-  static ValueNode createNode(String columnName, DataType type, int depth) {
+  /** {@code parent} declares the innermost object that has the values. */
+  static ValueNode createNode(String columnName, DataType type, int depth, DeclaredFields parent) {
     return switch (type.kind()) {
-      case ROW -> new RowNode(columnName, type, depth);
-      case ARRAY -> new ArrayNode(columnName, type, depth);
-      case MAP -> new MapNode(columnName, type, depth);
+      case ROW -> new RowNode(columnName, type, depth, parent);
+      case ARRAY -> new ArrayNode(columnName, type, depth, parent);
+      case MAP -> new MapNode(columnName, type, depth, parent);
       case VARCHAR -> new TextNode(columnName, type, depth);
       default -> new ParsedNode(columnName, type, depth);
     };

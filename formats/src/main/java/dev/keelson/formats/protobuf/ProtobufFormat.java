@@ -79,7 +79,7 @@ public final class ProtobufFormat implements RecordFormat {
     allowsOtherSchemaIds =
         options.findBoolean(prefix + SINGLE_FILE).orElse(false)
             || registry.isPresent()
-            || options.assumesProducerSettings();
+            || options.acceptsAmbiguousRecords();
   }
 
   @Override

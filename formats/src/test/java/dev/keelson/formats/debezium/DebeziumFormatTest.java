@@ -262,7 +262,7 @@ class DebeziumFormatTest {
     TableDefinition runningJobTable =
         TableDefinition.newBuilder()
             .addAllColumns(TypeCodec.encodeFields(COLUMNS))
-            .setAssumesProducerSettings(true)
+            .setAcceptsAmbiguousRecords(true)
             .build();
 
     assertThatThrownBy(() -> TestRecords.decodeRecords(createFormat(), columns, records))

@@ -1,5 +1,6 @@
 package dev.keelson.formats.json;
 
+import dev.keelson.protocol.plan.TableDefinition;
 import static dev.keelson.formats.TestRecords.createMapType;
 import static dev.keelson.formats.TestRecords.createRowType;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -216,6 +217,19 @@ class JsonEnvelopeTest {
     assertThat(warnings.listMessages())
         .hasSize(expectedCount)
         .allSatisfy(message -> assertThat(message).contains("fee_cents"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"{'id':1,'feeCents':5,'stop':{'depotId':2}}", "{'id':1,'data':{'fee_cents':5},'stop':{}}"})
+  void runningJobOfAnEarlierReleaseContinuesWithAWarning(String record) {
+    TableDefinition table = TableDefinition.newBuilder().setAcceptsAmbiguousRecords(true).build();
+    RecordFormat format = JsonFormat.parseTopicOptions(TestRecords.createOptions(table), "", COLUMNS);
+    ReaderWarnings warnings = new ReaderWarnings();
+
+    warnings.runTask(
+        () -> assertThat(decodeCopies(format, COLUMNS, record)).allSatisfy(row -> assertThat(row).hasToString("[1, null, [null]]")));
+
+    assertThat(warnings.listMessages()).singleElement().asString().contains("fee_cents");
   }
 
   /** Later copies take the paths of predicted members and cached shapes. */

@@ -109,7 +109,7 @@ public final class StreamPlanner {
                 .setVerifiesJoinedValues(
                     StreamOptions.ON_TABLE_CHANGE.getValue(options)
                         == StreamOptions.TableChangePolicy.FAIL)
-                .setChecksProducerSettings(true)
+                .setRefusesAmbiguousRecords(true)
                 .setHasAllTableChecksums(true)
                 .addAllRetainedTableNames(sinks.getRetainedTableNames())
                 .addAllStartPositions(sources.resolveStartPositions(resumedSourceIds)));

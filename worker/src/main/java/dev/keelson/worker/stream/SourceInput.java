@@ -106,8 +106,8 @@ final class SourceInput implements TaskInput {
         (TableSource.Unbounded)
             connectors.createSource(
                 source.getTable().toBuilder()
-                    .setAssumesProducerSettings(
-                        !deployment.getPlan().getSettings().getChecksProducerSettings())
+                    .setAcceptsAmbiguousRecords(
+                        !deployment.getPlan().getSettings().getRefusesAmbiguousRecords())
                     .build());
     SourcePositions positions = findPositions(deployment, source.getSourceId());
     this.positionLog =
