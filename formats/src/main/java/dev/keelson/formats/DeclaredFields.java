@@ -1,6 +1,5 @@
 package dev.keelson.formats;
 
-import dev.keelson.spi.TableOptions;
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.ImmutableSortedSet;
 import com.google.common.collect.Lists;
@@ -8,6 +7,7 @@ import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.TypeKind;
 import dev.keelson.columnar.text.Excerpts;
+import dev.keelson.spi.TableOptions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;

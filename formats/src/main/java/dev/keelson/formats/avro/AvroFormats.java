@@ -29,7 +29,9 @@ public final class AvroFormats {
     Schema schema =
         parseSchemaOption(options, key, columns)
             .orElseGet(() -> deriveSchema(options, key, columns, notNullNames));
-    return readColumns -> new PlainDecoder(new AvroReaders(new DeclaredFields(columns, options)), schema, readColumns);
+    return readColumns ->
+        new PlainDecoder(
+            new AvroReaders(new DeclaredFields(columns, options)), schema, readColumns);
   }
 
   /** Each record names its writer schema in a schema registry. */
@@ -39,7 +41,11 @@ public final class AvroFormats {
         SchemaRegistry.parseOptions(options, prefix, SchemaRegistry.SchemaType.AVRO);
     Schema readerSchema = parseSchemaOption(options, prefix + "schema", columns).orElse(null);
     return readColumns ->
-        new ConfluentDecoder(registry, readerSchema, new AvroReaders(new DeclaredFields(columns, options)), readColumns);
+        new ConfluentDecoder(
+            registry,
+            readerSchema,
+            new AvroReaders(new DeclaredFields(columns, options)),
+            readColumns);
   }
 
   private static Optional<Schema> parseSchemaOption(
@@ -117,8 +123,7 @@ public final class AvroFormats {
 
     PlainDecoder(AvroReaders resolver, Schema schema, List<Field> columns) {
       super(columns);
-      reader =
-          resolver.createRecordReader(schema, null, columns, getSinks());
+      reader = resolver.createRecordReader(schema, null, columns, getSinks());
     }
 
     @Override

@@ -103,9 +103,7 @@ final class AvroReaders {
 
   /** Describes a field of {@code writerSchema} that holds the row, if there is one. */
   Optional<String> findEnvelopeError(
-      Schema writerSchema,
-      @Nullable Schema readerSchema,
-      List<Field> columns) {
+      Schema writerSchema, @Nullable Schema readerSchema, List<Field> columns) {
     return declaredColumns
         .findEnvelope(
             columns.stream()
@@ -182,8 +180,7 @@ final class AvroReaders {
     return _ -> reader.readValue(constant.setRecord(bytes, 0, length));
   }
 
-  private AvroReader createReader(
-      Schema schema, @Nullable Schema readerSchema, ValueSink sink) {
+  private AvroReader createReader(Schema schema, @Nullable Schema readerSchema, ValueSink sink) {
     TypeKind kind = sink.getType().kind();
     Schema branch = findBranch(readerSchema, schema);
     AvroReader reader =
@@ -323,20 +320,17 @@ final class AvroReaders {
     };
   }
 
-  private AvroReader createRowReader(
-      Schema schema, @Nullable Schema readerSchema, ValueSink sink) {
+  private AvroReader createRowReader(Schema schema, @Nullable Schema readerSchema, ValueSink sink) {
     AvroReader fields =
-        new AvroReaders(declaredColumns.declareNestedFields(sink.getType().fields())).createRecordReader(schema, readerSchema,
-            sink.getType().fields(),
-            sink.listChildren());
+        new AvroReaders(declaredColumns.declareNestedFields(sink.getType().fields()))
+            .createRecordReader(schema, readerSchema, sink.getType().fields(), sink.listChildren());
     return input -> {
       fields.readValue(input);
       sink.writeComponents();
     };
   }
 
-  private AvroReader createMapReader(
-      Schema schema, @Nullable Schema readerSchema, ValueSink sink) {
+  private AvroReader createMapReader(Schema schema, @Nullable Schema readerSchema, ValueSink sink) {
     AvroReader key =
         createReader(Schema.create(Schema.Type.STRING), null, sink.listChildren().getFirst());
     AvroReader value =

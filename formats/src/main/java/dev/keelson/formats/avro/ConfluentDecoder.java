@@ -1,7 +1,6 @@
 package dev.keelson.formats.avro;
 
 import dev.keelson.columnar.Field;
-import dev.keelson.formats.DeclaredFields;
 import dev.keelson.formats.text.TextValues;
 import dev.keelson.formats.value.BinaryInput;
 import dev.keelson.formats.value.SequentialDecoder;
@@ -58,12 +57,10 @@ final class ConfluentDecoder extends SequentialDecoder {
           branches[AvroSkipper.checkIndex(record.readZigzag(), branches.length)].readValue(record);
     }
     return schema.getType() == Schema.Type.RECORD
-        ? resolver.findEnvelopeError(schema, readerSchema, columns)
+        ? resolver
+            .findEnvelopeError(schema, readerSchema, columns)
             .map(ConfluentDecoder::createFailingReader)
-            .orElseGet(
-                () ->
-                    resolver.createRecordReader(
-                        schema, readerSchema, columns, getSinks()))
+            .orElseGet(() -> resolver.createRecordReader(schema, readerSchema, columns, getSinks()))
         : createFailingReader(
             "the Avro value has the type %s; expected a record"
                 .formatted(schema.getType().getName()));

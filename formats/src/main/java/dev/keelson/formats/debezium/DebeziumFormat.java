@@ -1,7 +1,5 @@
 package dev.keelson.formats.debezium;
 
-import dev.keelson.protocol.TypeCodec;
-import dev.keelson.formats.DeclaredFields;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableMap;
@@ -10,10 +8,12 @@ import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.TypeKind;
+import dev.keelson.formats.DeclaredFields;
 import dev.keelson.formats.RecordDecoder;
 import dev.keelson.formats.RecordFormat;
 import dev.keelson.formats.json.FieldEncoding;
 import dev.keelson.formats.text.TextValues;
+import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.spi.TableOptions;
 import java.util.List;

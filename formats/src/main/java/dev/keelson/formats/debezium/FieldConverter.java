@@ -1,6 +1,5 @@
 package dev.keelson.formats.debezium;
 
-import dev.keelson.formats.json.JsonFormat;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.primitives.Bytes;
@@ -16,6 +15,7 @@ import dev.keelson.columnar.text.FastValueParser;
 import dev.keelson.columnar.text.JsonScanner;
 import dev.keelson.formats.json.FieldEncoding;
 import dev.keelson.formats.json.JsonDecoder;
+import dev.keelson.formats.json.JsonFormat;
 import dev.keelson.formats.json.MemberLocator;
 import dev.keelson.formats.text.TextValues;
 import dev.keelson.formats.text.ValueParser;
@@ -84,7 +84,11 @@ final class FieldConverter {
         listPlaceholders(type).stream().map(json -> json.getBytes(UTF_8)).toArray(byte[][]::new);
     List<Field> wrapper = List.of(new Field("value", type));
     nestedDecoder =
-        type.fields().isEmpty() ? null : JsonFormat.createDefaultFormat(format.getDeclaredColumns().declareNestedFields(wrapper)).createDecoder(wrapper);
+        type.fields().isEmpty()
+            ? null
+            : JsonFormat.createDefaultFormat(
+                    format.getDeclaredColumns().declareNestedFields(wrapper))
+                .createDecoder(wrapper);
   }
 
   /**

@@ -1,9 +1,9 @@
 package dev.keelson.formats.json;
 
-import dev.keelson.formats.DeclaredFields;
 import dev.keelson.columnar.ByteWriter;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.text.JsonScanner;
+import dev.keelson.formats.DeclaredFields;
 import dev.keelson.formats.RecordGroup;
 
 /** ARRAY values. The elements of one array have consecutive slots. */

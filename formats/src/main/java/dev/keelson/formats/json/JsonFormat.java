@@ -45,13 +45,18 @@ public final class JsonFormat implements RecordFormat {
   }
 
   static JsonFormat parseFileOptions(TableOptions options, List<Field> columns) {
-    return new JsonFormat(new DeclaredFields(columns, options), "", parseRowPath(options, ""), Container.FILE);
+    return new JsonFormat(
+        new DeclaredFields(columns, options), "", parseRowPath(options, ""), Container.FILE);
   }
 
   /** The keys of the options start with {@code prefix}, which is empty or ends with a dot. */
   public static JsonFormat parseTopicOptions(
       TableOptions options, String prefix, List<Field> columns) {
-    return new JsonFormat(new DeclaredFields(columns, options), prefix, parseRowPath(options, prefix), Container.TOPIC);
+    return new JsonFormat(
+        new DeclaredFields(columns, options),
+        prefix,
+        parseRowPath(options, prefix),
+        Container.TOPIC);
   }
 
   /** Like {@link #parseTopicOptions}, for a {@code rowPath} that has been validated. */

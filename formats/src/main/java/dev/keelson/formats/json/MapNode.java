@@ -1,11 +1,11 @@
 package dev.keelson.formats.json;
 
-import dev.keelson.formats.DeclaredFields;
 import dev.keelson.columnar.ByteWriter;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ValueOrder;
 import dev.keelson.columnar.text.Excerpts;
 import dev.keelson.columnar.text.JsonScanner;
+import dev.keelson.formats.DeclaredFields;
 import dev.keelson.formats.RecordGroup;
 import java.util.ArrayList;
 import java.util.Comparator;

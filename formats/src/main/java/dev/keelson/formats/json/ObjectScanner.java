@@ -55,7 +55,10 @@ final class ObjectScanner {
     this.fieldNames = fields.stream().map(Field::name).toList();
     this.fields =
         fields.stream()
-            .map(field -> ValueNode.createNode(getColumnName.apply(field), field.type(), depth, declaredFields))
+            .map(
+                field ->
+                    ValueNode.createNode(
+                        getColumnName.apply(field), field.type(), depth, declaredFields))
             .toArray(ValueNode[]::new);
     this.depth = depth;
     this.inexactMembers = new InexactMember[fields.size()];
@@ -67,7 +70,8 @@ final class ObjectScanner {
     return new ObjectScanner(columns, declaredColumns, Field::name, 0);
   }
 
-  static ObjectScanner createForRows(String columnName, List<Field> fields, int depth, DeclaredFields parent) {
+  static ObjectScanner createForRows(
+      String columnName, List<Field> fields, int depth, DeclaredFields parent) {
     return new ObjectScanner(fields, parent.declareNestedFields(fields), _ -> columnName, depth);
   }
 

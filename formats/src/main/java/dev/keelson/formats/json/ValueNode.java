@@ -1,9 +1,9 @@
 package dev.keelson.formats.json;
 
-import dev.keelson.formats.DeclaredFields;
 import dev.keelson.columnar.ByteWriter;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.formats.DeclaredFields;
 import dev.keelson.formats.RecordGroup;
 import dev.keelson.formats.text.ColumnParser;
 import dev.keelson.formats.text.TextValues;

@@ -1,6 +1,5 @@
 package dev.keelson.formats.json;
 
-import dev.keelson.protocol.plan.TableDefinition;
 import static dev.keelson.formats.TestRecords.createMapType;
 import static dev.keelson.formats.TestRecords.createRowType;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -10,6 +9,7 @@ import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.Field;
 import dev.keelson.formats.RecordFormat;
 import dev.keelson.formats.TestRecords;
+import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.spi.read.ReaderWarnings;
 import java.math.BigDecimal;
 import java.time.Instant;
@@ -220,14 +220,21 @@ class JsonEnvelopeTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"{'id':1,'feeCents':5,'stop':{'depotId':2}}", "{'id':1,'data':{'fee_cents':5},'stop':{}}"})
+  @ValueSource(
+      strings = {
+        "{'id':1,'feeCents':5,'stop':{'depotId':2}}",
+        "{'id':1,'data':{'fee_cents':5},'stop':{}}"
+      })
   void runningJobOfAnEarlierReleaseContinuesWithAWarning(String record) {
     TableDefinition table = TableDefinition.newBuilder().setAcceptsAmbiguousRecords(true).build();
-    RecordFormat format = JsonFormat.parseTopicOptions(TestRecords.createOptions(table), "", COLUMNS);
+    RecordFormat format =
+        JsonFormat.parseTopicOptions(TestRecords.createOptions(table), "", COLUMNS);
     ReaderWarnings warnings = new ReaderWarnings();
 
     warnings.runTask(
-        () -> assertThat(decodeCopies(format, COLUMNS, record)).allSatisfy(row -> assertThat(row).hasToString("[1, null, [null]]")));
+        () ->
+            assertThat(decodeCopies(format, COLUMNS, record))
+                .allSatisfy(row -> assertThat(row).hasToString("[1, null, [null]]")));
 
     assertThat(warnings.listMessages()).singleElement().asString().contains("fee_cents");
   }

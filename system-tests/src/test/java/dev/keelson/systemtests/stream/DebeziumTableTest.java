@@ -194,7 +194,7 @@ CREATE TABLE signals (id varchar(42) PRIMARY KEY, type varchar(32), data varchar
             .map(
                 table ->
 """
-CREATE TABLE %1$s (%2$s) WITH ('connector' = 'kafka', 'topic' = 'erp.public.%1$s', 'format' = 'debezium-json',
+CREATE TABLE %1$s (%2$s) WITH ('connector' = 'kafka', 'topic' = 'erp.public.%1$s', 'format' = 'debezium-json', 'debezium-json.replace-null-with-default' = 'true',
   'properties.bootstrap.servers' = '%3$s', 'scan.bounded.mode' = '%4$s');
 """
                         .formatted(
