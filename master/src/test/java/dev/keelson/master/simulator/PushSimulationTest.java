@@ -192,17 +192,7 @@ class PushSimulationTest {
       nemesis.accept(small);
     }
 
-    for (SimulatedJob job : jobs) {
-      small.waitUntil(job::hasEnded);
-      if (job.failure != null) {
-        // The one permitted failure: by chance, three crashes hit the same task.
-        assertThat(job.failure.getCode()).isEqualTo("WORKER_CRASHED");
-      }
-    }
-    small.waitUntil(
-        () ->
-            small.hosts.stream()
-                .allMatch(host -> host.outputs.isEmpty() && countPartitions(host) == 0));
+    RandomFaultSimulationTest.waitForJobsAndCleanup(small, jobs);
   }
 
   private static void failTransfers(SimulatedCluster target) {

@@ -136,6 +136,11 @@ class RandomFaultSimulationTest {
       cluster.advanceTime(random.nextInt(3_000));
       nemesis.accept(cluster);
     }
+    waitForJobsAndCleanup(cluster, jobs);
+    return jobs.stream().map(SimulatedJob::getDurationMillis).toList();
+  }
+
+  static void waitForJobsAndCleanup(SimulatedCluster cluster, List<SimulatedJob> jobs) {
     for (SimulatedJob job : jobs) {
       cluster.waitUntil(job::hasEnded);
       if (job.failure != null) {
@@ -146,8 +151,11 @@ class RandomFaultSimulationTest {
     cluster.waitUntil(
         () ->
             cluster.hosts.stream()
-                .allMatch(host -> host.worker.isIdle() && host.outputs.isEmpty()));
-    return jobs.stream().map(SimulatedJob::getDurationMillis).toList();
+                .allMatch(
+                    host ->
+                        host.worker.isIdle()
+                            && host.outputs.isEmpty()
+                            && host.worker.owner.countPartitions() == 0));
   }
 
   static void injectFault(SimulatedCluster cluster) {
