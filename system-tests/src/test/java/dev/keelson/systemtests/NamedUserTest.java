@@ -566,7 +566,7 @@ class NamedUserTest {
         CREATE TABLE joined.sink (k INT, name VARCHAR, n BIGINT, PRIMARY KEY (k) NOT ENFORCED)
         """);
     String script =
-        "SET 'parallelism.default' = '1'; SET 'stream.snapshot-tables' = 'joined.names'; INSERT INTO joined.sink SELECT k, MAX(name), COUNT(*) FROM joined.events JOIN joined.names USING (k) GROUP BY k";
+        "SET 'parallelism.default' = '1'; SET 'stream.snapshot-tables' = 'joined.names'; SET 'stream.snapshot-tables.on-change' = 'fail-on-drop'; INSERT INTO joined.sink SELECT k, MAX(name), COUNT(*) FROM joined.events JOIN joined.names USING (k) GROUP BY k";
     String jobId = ann.client().submitJob(SubmitJobRequest.forScript(script));
     waitForRows("SELECT name FROM joined.sink", "one");
     runScript(operator, "ALTER TABLE joined.names RENAME TO joined_closed.names");

@@ -97,7 +97,8 @@ CREATE TABLE scans (depot INT, kilograms INT, scan_time TIMESTAMP_LTZ(3),
   local_time AS scan_time AT TIME ZONE 'Europe/Berlin',
   WATERMARK FOR scan_time AS scan_time - INTERVAL '1' HOUR)
 WITH (%1$s, 'topic' = 'scans', 'format' = 'avro', 'properties.group.id' = 'billing');
-CREATE TABLE tariffs (%2$s) WITH (%1$s, 'topic' = 'typed.public.tariffs', 'format' = 'debezium-json');
+CREATE TABLE tariffs (%2$s) WITH (%1$s, 'topic' = 'typed.public.tariffs', 'format' = 'debezium-json',
+  'debezium-json.replace-null-with-default' = 'true');
 CREATE TABLE bare_tariffs (%2$s) WITH (%1$s, 'topic' = 'bare.public.tariffs', 'format' = 'debezium-json',
   'debezium-json.decimal-handling-mode' = 'precise', 'debezium-json.timestamp-unit' = 'ms');
         CREATE TABLE history WITH ('connector' = 'jdbc', 'url' = '%3$s', 'username' = '%4$s', 'password' = '%5$s', 'table-name' = 'history');
