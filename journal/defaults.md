@@ -78,4 +78,5 @@ Smaller remainders:
 - A legal hold on a single version shows only after the commit of `VACUUM`, as a warning.
 - A monitored directory reads lines of adjacent objects only up to 16 MiB.
 - The comparison of a snapshot table is not shared among the tasks of a worker.
+- The "bare" topic of `BillingInputs` has schemas, although it is meant to lack them. Its connector sets `value.converter.schemas.enable` without `value.converter`, which Connect probably ignores.
 - Not tested: Amazon S3 itself, a role without the permissions for versions, Confluent's own serializer, and Debezium on MySQL, MariaDB or SQL Server.

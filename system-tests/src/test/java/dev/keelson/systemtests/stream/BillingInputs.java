@@ -100,7 +100,8 @@ WITH (%1$s, 'topic' = 'scans', 'format' = 'avro', 'properties.group.id' = 'billi
 CREATE TABLE tariffs (%2$s) WITH (%1$s, 'topic' = 'typed.public.tariffs', 'format' = 'debezium-json',
   'debezium-json.replace-null-with-default' = 'true');
 CREATE TABLE bare_tariffs (%2$s) WITH (%1$s, 'topic' = 'bare.public.tariffs', 'format' = 'debezium-json',
-  'debezium-json.decimal-handling-mode' = 'precise', 'debezium-json.timestamp-unit' = 'ms');
+  'debezium-json.decimal-handling-mode' = 'precise', 'debezium-json.timestamp-unit' = 'ms',
+  'debezium-json.replace-null-with-default' = 'true');
         CREATE TABLE history WITH ('connector' = 'jdbc', 'url' = '%3$s', 'username' = '%4$s', 'password' = '%5$s', 'table-name' = 'history');
     CREATE TABLE versions WITH ('connector' = 'jdbc', 'url' = '%3$s', 'username' = '%4$s', 'password' = '%5$s',
           'table-name' = 'versions', 'lookup.cache' = 'FULL', 'lookup.full-cache.periodic-reload.interval' = '500 ms');
