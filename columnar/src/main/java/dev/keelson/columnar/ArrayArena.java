@@ -52,31 +52,6 @@ public final class ArrayArena {
     return array;
   }
 
-  /**
-   * Invalidates the arrays that are not in {@code batch}, so that its consumer can reuse them while
-   * they are in the processor's cache. It does nothing if the batch is packed.
-   */
-  public void releaseOtherArrays(RowBatch batch) {
-    for (int index = arrays.size() - 1; index >= 0 && !batch.isPacked(); index--) {
-      if (!containsArray(batch, arrays.get(index))) {
-        releaseArray(arrays.remove(index));
-      }
-    }
-  }
-
-  @SuppressWarnings("ReferenceEquality") // The identity of an array decides who may reuse it.
-  private static boolean containsArray(RowBatch batch, long[] array) {
-    for (int index = 0; index < batch.getColumnCount(); index++) {
-      Column column = batch.getColumn(index);
-      if ((column instanceof LongColumn longs && longs.getValues() == array)
-          || (column instanceof Int128Column decimals
-              && (decimals.getHighWords() == array || decimals.getLowWords() == array))) {
-        return true;
-      }
-    }
-    return false;
-  }
-
   /** Returns a number that changes whenever this arena invalidates its arrays. */
   long getGeneration() {
     return generation;
@@ -88,14 +63,11 @@ public final class ArrayArena {
       generation++;
     }
     while (!arrays.isEmpty()) {
-      releaseArray(arrays.removeLast());
+      long[] array = arrays.removeLast();
+      if (POISONS_ARRAYS) {
+        Arrays.fill(array, POISON);
+      }
+      ArrayPool.LONGS.releaseArray(array);
     }
-  }
-
-  private static void releaseArray(long[] array) {
-    if (POISONS_ARRAYS) {
-      Arrays.fill(array, POISON);
-    }
-    ArrayPool.LONGS.releaseArray(array);
   }
 }

@@ -14,7 +14,7 @@ import java.io.IOException;
 
 /** Finds the blocks in a sequence of chunks. It copies only a block that spans two pieces. */
 public final class BlockReader implements Chunk.PieceConsumer {
-  private static final int FILE_BUFFER_BYTES = 64 << 10;
+  private static final int FILE_BUFFER_BYTES = 256 << 10;
 
   /** Consumes one block and returns its row count. */
   @FunctionalInterface
