@@ -128,7 +128,7 @@ public final class ProjectOperator implements Operator {
     }
     RowBatch result =
         batch.isPacked() ? projectPackedRows(batch, scope) : projection.projectRows(scope);
-    
+
     output.addBatch(
         copiesInput && scope.getRowCount() == rowCount ? result.copyReusableArrays() : result);
   }
