@@ -28,3 +28,5 @@ One run on a loaded machine, with a delay injected into the leader's `fsync`. Th
 ## What is left
 
 Confirming the leadership for a read still appends an entry. Heartbeats would suffice (ReadIndex).
+Only `SlowDiskPolicyTest` covers the decision; no test delays the `fsync` of a real leader. The other gaps in availability are periodic savepoints against damaged state files,
+a witness that lets an intact majority of masters elect a leader, and the resume of a failed batch job.

@@ -51,10 +51,14 @@ The worker names a replaced operation in its heartbeats for as long as its threa
 
 ## Results
 
-In `HungThreadTest`, on a machine with a load average of 40 on 32 cores, the greatest lag of a stream was 9.7 s with a hung publisher and 10.1 s with a hung task (one run each). Before, neither recovered.
+In `HungThreadTest`, on a machine with a load average of 40 on 32 cores, the greatest lag of a stream was 9.7 s with a hung publisher and 10.1 s with a hung task (one run each). Before, neither had a time limit.
+
+A history check of 130 s with seed 7 had 16 hangs of 5 to 25 s and three kills of Kafka or PostgreSQL, and no violation. The hangs replaced three publishers and two leaders; the others were too short or hit idle threads.
+Its greatest lag was 40 s. That includes the outages and overlapping faults, and was not attributed to them.
 
 ## What is left
 
+- No test hangs a table copy, an outcome probe or a result read on real processes. They share the mechanism, but their replacement is unverified.
 - An endless loop counts as progress. A limit on the CPU time between two storage or sink requests would catch it for publishers.
 - The threads that scan monitored directories, compact Delta tables and collect garbage are not monitored. Their hang shows as lag or as growing storage.
 - A worker whose thread never returns stays excluded until an operator restarts it. It could drain and exit where a supervisor restarts it.
