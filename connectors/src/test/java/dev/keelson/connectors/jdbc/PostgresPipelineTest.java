@@ -239,6 +239,28 @@ class PostgresPipelineTest {
     sink.assertRows();
   }
 
+  /** The last task's rows are copied, after those of the others have been pipelined. */
+  @ParameterizedTest
+  @CsvSource({"stored key, 0", "invalid, 1"})
+  void continuesWithInsertAfterACopyFails(String lastName, int expectedRejectedCount)
+      throws SQLException {
+    Sink sink = startUpserts(CREATE_TARGET);
+    Object storedId = sink.expectedNamesById.keySet().iterator().next();
+    Object storedName = sink.expectedNamesById.get(storedId);
+    List<List<Object>> changes = new ArrayList<>();
+    LongStream.range(1000, 13_000).forEach(id -> changes.add(createRow(id, "new", false)));
+    changes.add(createRow(storedId, lastName, false));
+    List<RejectedRow> rejectedRows = new ArrayList<>();
+
+    sink.committer.publishAcceptedRows(sink.stageCommit(changes).commit(), rejectedRows::addAll);
+
+    assertThat(rejectedRows).hasSize(expectedRejectedCount);
+    if (expectedRejectedCount > 0) {
+      sink.expectedNamesById.put(storedId, storedName);
+    }
+    sink.assertRows();
+  }
+
   /** The server does not read while its notices fill the socket buffers. */
   @ParameterizedTest
   @ValueSource(
