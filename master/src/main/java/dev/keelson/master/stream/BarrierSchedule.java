@@ -29,6 +29,8 @@ final class BarrierSchedule {
   /** Only a checkpoint resets the count of crashes, so it must not wait for a long interval. */
   private static final long MAX_PERIOD_AFTER_CRASHES_MILLIS = 2000;
 
+  private static final int EARLY_BARRIER_COUNT = 3;
+
   private static final class Barrier {
     final long checkpointId;
     final long startTimeMillis;
@@ -73,12 +75,17 @@ final class BarrierSchedule {
             ? Math.min(getMinPeriodMillis(), MAX_PERIOD_AFTER_CRASHES_MILLIS)
             : getMinPeriodMillis();
     lastStartTimeMillis = nowMillis + FIRST_BARRIER_DELAY_MILLIS - earlyPeriodMillis;
-    earlyBarrierCount = 3;
+    earlyBarrierCount = EARLY_BARRIER_COUNT;
   }
 
   /** Returns whether the job needs its next checkpoint to show that it makes progress. */
   boolean isRecoveringFromCrashes() {
     return followsCrashes && earlyBarrierCount > 0;
+  }
+
+  /** Returns whether the execution has had exactly one barrier. */
+  boolean isAfterFirstBarrier() {
+    return earlyBarrierCount == EARLY_BARRIER_COUNT - 1;
   }
 
   boolean isBarrierDue(long nowMillis) {

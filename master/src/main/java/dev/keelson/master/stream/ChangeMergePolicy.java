@@ -1,5 +1,6 @@
 package dev.keelson.master.stream;
 
+import dev.keelson.protocol.control.StreamTaskStatus;
 import dev.keelson.protocol.control.TaskSnapshot;
 import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.plan.StreamNode;
@@ -107,6 +108,14 @@ final class ChangeMergePolicy {
     double mergedShare = (double) intake.mergedRowCount() / Math.max(1, intake.getRowCount());
     return Math.max(
         limits.getRowBudget(), limits.getRowsPerMillisecond() * MAX_MERGE_MILLIS * mergedShare);
+  }
+
+  /** Returns whether new {@code readers} may be far behind, but have yet to report it. */
+  static boolean awaitsBacklog(List<StreamTaskStatus> readers, long elapsedMillis) {
+    return elapsedMillis < STATUS_DELAY_MILLIS
+        && readers.stream()
+            .map(StreamTaskStatus::getSource)
+            .anyMatch(source -> !source.hasBacklogRecordCount() || !source.hasUnreadAgeMillis());
   }
 
   /**

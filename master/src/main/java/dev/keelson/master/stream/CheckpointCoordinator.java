@@ -123,14 +123,15 @@ final class CheckpointCoordinator {
     }
     long elapsedMillis = schedule.getTimeSinceBarrierMillis(nowMillis);
     Intake intake = merges.addHiddenRows(Intake.sumStatuses(execution.getStatuses(), checkpointId));
+    boolean awaitsBacklog =
+        schedule.isAfterFirstBarrier()
+            && ChangeMergePolicy.awaitsBacklog(execution.listSourceStatuses(), elapsedMillis);
     isBarrierDelayed =
         !isSinkBehind()
             && checkpoint.getExecution().equals(execution.getId())
-            && merges.delaysBarrier(
-                intake,
-                elapsedMillis,
-                progress.getLagMillis(nowMillis),
-                publishedCheckpointId < checkpointId);
+            && (awaitsBacklog
+                || merges.delaysBarrier(
+                intake, elapsedMillis, progress.getLagMillis(nowMillis), publishedCheckpointId < checkpointId));
     if (isBarrierDelayed) {
       progress.recordDelayedBarrier(nowMillis);
     }

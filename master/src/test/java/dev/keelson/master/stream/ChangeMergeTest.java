@@ -84,6 +84,19 @@ final class ChangeMergeTest {
     assertThat(cluster.findBusyWorker().recordLimit).isLessThan(RECORD_COUNT);
   }
 
+  @ParameterizedTest
+  @CsvSource({"true, 2", "false, 1"})
+  void delaysOnlySecondBarrierWhileBacklogIsUnknown(boolean isKnown, long expectedCheckpointId) {
+    cluster = new SimulatedStreamCluster(1, 2, 4, 2000, true);
+    cluster.workers.forEach(worker -> worker.sourceOutageStartMillis = isKnown ? Long.MAX_VALUE : 0);
+    runUntilDecision();
+
+    cluster.runFor(700);
+    assertThat(getCheckpointId()).isEqualTo(expectedCheckpointId);
+    cluster.runFor(1000);
+    assertThat(getCheckpointId()).isGreaterThanOrEqualTo(3);
+  }
+
   @Test
   void repeatsRaisedLimitAfterReconnection() {
     delayBarrier();
