@@ -49,12 +49,30 @@ The leader concluded from "the first table lacks the commit" that no attempt had
 
 Transactions stay in the order of the script, because a row that one role writes may reference a row that another has just written. A batch commit stays sequential, because it must change no table if the first refuses it.
 
+## Results
+
+A job aggregated 300,000 events per second into 1,999 groups, at an interval of 2 s. One master, two workers, Kafka, PostgreSQL 15, MinIO and a delaying proxy shared four cores of a busy Xeon machine.
+Each run measured 15 s, so its lag is the greatest of at most 30 checkpoints. Release 0.5.0 and the new code alternated, and every run's totals equalled DuckDB's. Each case depends on only one of the two changes.
+
+| Case | Change | Median publication before, ms | After | Greatest lag before, s | After |
+|---|---|---|---|---|---|
+| PostgreSQL on loopback | Pipeline | 336, 132, 234 | 114, 81, 70 | 2.2, 1.0, 1.7 | 0.9, 0.9, 0.8 |
+| PostgreSQL at 50 ms per round trip | Pipeline | 3,995, 3,594, 3,978 | 259, 220, 223 | 12.6, 10.0, 11.2 | 1.2, 0.9, 0.9 |
+| One Delta sink at 25 ms per request | None | 659, 325, 522 | 386, 466, 293, 316 | 3.0, 1.0, 1.6 | 1.1, 1.5, 0.9, 1.1 |
+| Ten Delta sinks | Concurrent sinks | 5,743, 3,251, 4,386 | 1,253, 1,095, 722, 607 | 16.7, 9.2, 13.1 | 4.3, 3.5, 2.4, 2.5 |
+
+Ten Delta sinks miss the target of 2 s. In the last two runs the four cores were 86 to 91% busy, and the workers used 1.6 to 1.7 of them. A third of the event rate changed neither that nor the lag, so the cost is probably in the
+190 storage requests per checkpoint. About 100 of those belong to the commits, and 90 write and delete state files. More cores were not tried.
+
+The publisher now also downloads up to eight staged files of a PostgreSQL commit ahead, as it did for Kafka. That was not measured.
+
 ## What is left
 
 - The first commit of a publisher still takes 70 round trips, after about 15 for the fence. Pipelining it without predictions would halve that, if a timeout made its successor start without a pipeline.
 - A commit with a rejected row runs its checks without a pipeline too. Only its rows need that.
 - The server plans about 60 statements per commit, because poolers rule out prepared statements. The identity of the database and the OIDs are each read four times, and could be read once.
 - Transactions in different databases could run concurrently, if the request named each group's database.
-- A Delta commit takes the time of about 12 sequential storage requests. Its checks and deletion vectors could be prepared while the checkpoint is collected.
+- An upsert into a small Delta table is a chain of nine storage requests in eight steps: a GET and a HEAD of the log at once; a HEAD, two GETs and a HEAD of the file that the same committer wrote in the previous commit; the PUT of the new file;
+  the PUT of the log; and a GET of the log. A committer that kept its last small file would save four of them. This is the next step toward 2 s with ten sinks.
 - The tables of a batch commit after the first could be published concurrently.
 - Manifests of pending writes are read once for the rows and once for the marker's digest.

@@ -131,7 +131,10 @@ final class CheckpointCoordinator {
             && checkpoint.getExecution().equals(execution.getId())
             && (awaitsBacklog
                 || merges.delaysBarrier(
-                intake, elapsedMillis, progress.getLagMillis(nowMillis), publishedCheckpointId < checkpointId));
+                    intake,
+                    elapsedMillis,
+                    progress.getLagMillis(nowMillis),
+                    publishedCheckpointId < checkpointId));
     if (isBarrierDelayed) {
       progress.recordDelayedBarrier(nowMillis);
     }

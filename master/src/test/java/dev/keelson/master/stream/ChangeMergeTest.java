@@ -88,7 +88,8 @@ final class ChangeMergeTest {
   @CsvSource({"true, 2", "false, 1"})
   void delaysOnlySecondBarrierWhileBacklogIsUnknown(boolean isKnown, long expectedCheckpointId) {
     cluster = new SimulatedStreamCluster(1, 2, 4, 2000, true);
-    cluster.workers.forEach(worker -> worker.sourceOutageStartMillis = isKnown ? Long.MAX_VALUE : 0);
+    cluster.workers.forEach(
+        worker -> worker.sourceOutageStartMillis = isKnown ? Long.MAX_VALUE : 0);
     runUntilDecision();
 
     cluster.runFor(700);
