@@ -205,7 +205,13 @@ final class StreamCorrectionTest {
     return new LocalStreamRunner(
         LocalJobRunner.planScript(
             script,
-            query.contains("rates") ? Map.of("stream.snapshot-tables", "rates") : Map.of(),
+            query.contains("rates")
+                ? Map.of(
+                    "stream.snapshot-tables",
+                    "rates",
+                    "stream.snapshot-tables.on-change",
+                    "fail-on-drop")
+                : Map.of(),
             directory),
         directory,
         new Random(1));
