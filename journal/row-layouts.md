@@ -6,7 +6,7 @@ A scan of the nightly job was packed and unpacked six times: by both exchanges, 
 A program that fused the large stages by hand over rows of two words used 55% of the CPU time, and its deduplication stage took 44 ns per scan against 125.
 The estimate was that passing packed rows between the existing operators would gain up to 1.2x. Generating code for whole pipelines was to start once that had shown 1.15x.
 
-**It gained at most 1.06x, so the target is missed.** The section "Why the gain is small" has the reasons.
+**It gained 1.05x on a loaded Xeon and nothing in warm jobs on an idle EPYC, so the target is missed.** The section "Why the gain is small" has the reasons.
 
 ## Options for the layout
 
@@ -77,6 +77,11 @@ On 8 cores of an idle AMD EPYC, one worker of 8 slots and 12 GB ran six jobs of 
 | Bytes written per scan | 50.5 | 50.4 |
 
 The six jobs together gain 1.06x, but **the last three tie**. Consecutive warm jobs of one build differ by up to 13% there.
+A second series ran ten jobs per worker with a pre-touched heap and without the start-up caches. The medians of the last seven were 620, 605 and 622 ns before, and 611, 643 and 644 after.
+**So no warm gain has been shown on that processor, and a loss of up to 4% is possible.**
+
+In four of those six runs, the new build's fifth and sixth jobs were slower than its third and fourth. The guess was that a late C2 compilation loses a vectorized loop.
+On the Xeon with `-XX:UseAVX=2` and low C2 thresholds, the job took 0.863 (0.83 to 0.96), but the unchanged operators also took 0.90, so the gain was again about 4%. That does not confirm the guess.
 
 A microbenchmark passed 1M rows of six columns through `BlockScatterer`, into 32 sub-partitions. With integers and a dictionary it took 21 to 36 ns per row instead of 33 to 52, for
 blocks from 8 to 16,000 partitions. With a string of 18 bytes in each row it tied, at 68 to 87 ns against 71 to 92.
@@ -110,6 +115,8 @@ The first version gained almost nothing in the deduplication and the window. Bot
 The SQL fuzzers had never encoded a block, so they could not have found a fault in this path. `LocalJobRunner` now encodes and decodes its exchanges for odd seeds.
 
 ## What is left
+
+First profile both builds at the same time on an idle EPYC, for ten jobs, to explain the tie there. Then:
 
 1. **Decide on generated pipelines by their own estimate.** Joins, aggregations and projections are 36% of the time, and the fused program needs under half of that.
    They do not depend on a further gain here. Generated code can take the words, offsets and `PackedField`s of a `PackedView`, and should be keyed by widths and offsets, with bases as arguments.
