@@ -32,20 +32,24 @@ Runs are only a copy. A task takes them as one group that lists its maps, so the
 
 ### The base: 8 billion computed scans on 32 separate one-core machines
 
-These are single runs with 144 partitions, beside the stream and the small jobs. The digests of all tables were equal. The first column is from other machines of the same kind.
+These are single runs with 144 partitions, beside the stream and the small jobs, on two groups of equal machines. The digests of push's tables equal those of f8fc715c.
+The push run preceded the packed second pass and the later changes of this entry.
 
-| | f8fc715c | Ordered pull, with a layout bug | Push, 7d501a48 |
+| | f8fc715c | [Ordered pull](merged-pull.md), two runs | Push, 7d501a48 |
 |---|---|---|---|
-| The job, s | 713 | 647 | 651 |
-| Scan, s | 275 | 245 | 299 |
-| Deduplication, s | 123 | 108 | 89 |
-| Window, s | 116 | 110 | 65 |
-| Received bytes per scan | | 43.2 | 39.6 |
-| Disk bytes read per scan | | 94.0 | 50.5 |
-| Disk bytes written per scan | | 59.6 | 80.1 |
-| Disk bytes read in the deduplication, per byte of its input | | 1.4 | 1.0 |
-| Peak disk bytes per scan | | 59.0 | 51.6 |
-| Requests | | 217,000 | 220,000 |
+| The job, s | 733 | 656, 670 | 651 |
+| Scan, s | 244 | 246, 244 | 299 |
+| Deduplication, s | 156 | 92, 89 | 89 |
+| Window, s | 124 | 119, 123 | 65 |
+| These three together, s | 524 | 457, 456 | 453 |
+| Received bytes per scan | 35.6 | 36.0 | 39.6 |
+| Disk bytes read per scan | | 53.5 | 50.5 |
+| Disk bytes written per scan | | 52 | 80 |
+| Disk bytes read in the deduplication, per byte of its input | 3.5 | 0.9 | 1.0 |
+| Peak disk bytes per scan | 51.4 | 52 | 51.6 |
+| Requests | | 169,000 | 220,000 |
+
+Push is 1.13 times as fast as f8fc715c, and **misses** the base's target of 1.3. It does not differ measurably from ordered pull at this width.
 
 With push, each stage includes the transfer of its output, not of its input.
 
@@ -58,6 +62,10 @@ With push, each stage includes the transfer of its output, not of its input.
 
 The cores were busy for over 90% of these stages, so what remains is work per byte: the tunnel, and the second pass. The waits for shuffle input were ranges that fast workers took from slow owners: 11% of the deduplication's tasks, with 0.85 s each.
 That run had equal shares, and a worker took such a range only when it was idle. Both have changed since.
+
+With the fault schedule, a later build took **768 s**, with equal digests. Three workers paused for 20 s, the leader was cut off, and three workers died at 81%. The job recomputed 1,408 task-seconds, which is 49 s per survivor,
+and the phase with the loss took 75 s longer than without faults. It received 42.4 bytes per scan, and its peak disk use was 53.8. The stream's lag p99 was 3.2 s, against 1.0 s without faults.
+[deep-run.md](deep-run.md) compares the strategies.
 
 ### A scan that waits
 
