@@ -49,7 +49,7 @@ record SubmissionRequester(
           && planning.getEpoch() < getEpoch()) {
         throw new KeelsonException(
             ErrorCode.LIMIT_EXCEEDED,
-            "Planning request '%s' took over a quarter of an earlier leader's memory and created no job. To try again, use another request id"
+            "Planning request '%s' took a large part of an earlier leader's memory and created no job. To try again, use another request id"
                 .formatted(requestId));
       }
     }

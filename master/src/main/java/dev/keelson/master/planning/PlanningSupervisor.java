@@ -331,9 +331,8 @@ public final class PlanningSupervisor {
           usedBytes > heap.maxBytes() / 8 * 7
               ? Math.min(attempt.getAllocatedBytes(), usedBytes)
               : attempt.estimateRetainedBytes(usedBytes);
-      if (!hasReportedHeapUse && retainedBytes > heap.maxBytes() / 4) {
-        hasReportedHeapUse = true;
-        requester.handleLargeHeapUse();
+      if (retainedBytes > heap.maxBytes() / 4) {
+        reportHeapUse();
       }
       // The exclusive planner lets the others stop first.
       boolean awaitsOthers = tier == Tier.EXCLUSIVE && attempts.size() > 1;
@@ -350,10 +349,19 @@ public final class PlanningSupervisor {
         if (hasSharedHeap && tier != Tier.EXCLUSIVE) {
           return;
         }
+        // Beside garbage, a planner fills the heap before it holds a quarter of it.
+        reportHeapUse();
         throw new KeelsonException(
             ErrorCode.LIMIT_EXCEEDED,
             "Planning exceeded its memory limit: it holds about %d MiB of the leader's heap of %d MiB. Simplify the script, read fewer files, or give the masters more --memory"
                 .formatted(retainedBytes >> 20, heap.maxBytes() >> 20));
+      }
+    }
+
+    private void reportHeapUse() {
+      if (!hasReportedHeapUse) {
+        hasReportedHeapUse = true;
+        requester.handleLargeHeapUse();
       }
     }
   }
