@@ -6,7 +6,6 @@ import dev.keelson.systemtests.nemesis.WorkerNemesis;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Path;
-import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -25,11 +24,14 @@ final class HistoryCheckTest {
             "--seconds=120",
             "--tls",
             "--tiny-stores",
+            HungThreadHistoryCheckTest.MASTER_FAULTS_WITHOUT_HANGS,
             "--worker-faults="
-                + WorkerNemesis.Kind.listDefaults().stream()
-                    .map(Enum::name)
-                    .filter(kind -> !SharedMachineHistoryCheckTest.WORKER_FAULTS.contains(kind))
-                    .collect(Collectors.joining(",")),
+                + HungThreadHistoryCheckTest.joinKindsWithoutHangs(
+                    WorkerNemesis.Kind.listDefaults().stream()
+                        .filter(
+                            kind ->
+                                !SharedMachineHistoryCheckTest.WORKER_FAULTS.contains(kind.name()))
+                        .toList()),
             "--seed=" + Long.getLong("keelson.test.seed", 1),
             "--directory=" + directory);
 

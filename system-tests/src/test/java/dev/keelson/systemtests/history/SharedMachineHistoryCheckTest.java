@@ -25,6 +25,7 @@ final class SharedMachineHistoryCheckTest {
         HistoryCheckCommand.execute(
             new PrintWriter(output, true),
             "--seconds=40",
+            HungThreadHistoryCheckTest.MASTER_FAULTS_WITHOUT_HANGS,
             "--worker-faults=" + String.join(",", WORKER_FAULTS),
             "--seed=" + Long.getLong("keelson.test.seed", 1),
             "--directory=" + directory);

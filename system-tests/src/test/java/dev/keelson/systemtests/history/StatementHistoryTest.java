@@ -40,6 +40,8 @@ final class StatementHistoryTest {
             new PrintWriter(output, true),
             "--scenario=" + scenario,
             "--seconds=20",
+            HungThreadHistoryCheckTest.MASTER_FAULTS_WITHOUT_HANGS,
+            HungThreadHistoryCheckTest.WORKER_FAULTS_WITHOUT_HANGS,
             "--seed=" + Long.getLong("keelson.test.seed", 1),
             "--directory=" + directory);
 
