@@ -26,9 +26,9 @@ TPC-H at scale factor 10, on an otherwise idle 32-core AMD EPYC virtual machine.
 
 | Cores and workers | Without the cache | With it | Gain of the medians | DuckDB, beside the cached runs | Against DuckDB: without; with |
 |---|---|---|---|---|---|
-| 32; four of 8 slots and 8g | 315, 311, 291 | 235, 257, 232 | 1.32x | 183, 222, 194 | 0.65x; 0.83x |
-| 32; one of 32 slots and 32g | 266, 301, 301 | 199, 239, 191 | 1.51x | Not run | 0.67x; 0.97x, with the first row's DuckDB |
-| 8; one of 8 slots and 16g | 414, 444, 454 | 217, 233, 213 | 2.05x | 328, 360, 321 | 0.88x; 1.51x |
+| 32; four of 8 slots and 8g | 315, 311, 291 | 235, 257, 232 | 1.32x | 183, 222, 194 | 0.62x; 0.83x |
+| 32; one of 32 slots and 32g | 266, 301, 301 | 199, 239, 191 | 1.51x | Not run | 0.64x; 0.97x, with the first row's DuckDB |
+| 8; one of 8 slots and 16g | 414, 444, 454 | 217, 233, 213 | 2.05x | 328, 360, 321 | 0.74x; 1.51x |
 
 ```sh
 keelson cluster start --cluster C --workers 1 --slots 8 --memory 16g
@@ -37,9 +37,14 @@ benchmarks/query-run --cluster C --data tpch10 --scale 10 --warmups 3 --runs 1
 
 The targets are 1.0x DuckDB on 32 cores and 2x on 8, and both are missed.
 
-- On 8 cores the cache gains what the prototype did, but the uncached engine is at 0.88x on this machine instead of 1.0x.
-- With the cache, four times the cores give only 213 ms against 191 ms. Nearly all of the remaining time on 32 cores is therefore fixed: it does not shrink with cores.
+- On 8 cores the cache gains what the prototype did, but the uncached engine is behind DuckDB on this machine instead of level with it. Against the DuckDB times of its own runs (345, 391 and 399 ms) it is at 0.88x, so the machine's speed drifted.
+- With the cache, four times the cores lower the median only from 217 to 199 ms. Nearly all of the remaining time on 32 cores is therefore fixed: it does not shrink with cores.
 - Four workers gain less than one. Query 13 takes 238 to 300 ms on four workers and 124 to 205 ms on one. Misses from imperfect affinity and the shuffles between workers were not separated.
+
+## Independent test
+
+A test on real clusters compared 600 results of repeated reads with DuckDB, across overwrites in place, replaced S3 objects, Delta corrections, `RESTORE`, time travel and `VACUUM`, beside spilling jobs and worker kills.
+All were equal, and a vacuumed version failed with a clear error. It did not cover a failover, stream jobs or revoked permissions.
 
 ## What is left
 

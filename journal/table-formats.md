@@ -106,6 +106,9 @@ The same mapping carries Iceberg's name mapping and default values. It also made
 Four of its first twelve seeds failed because Spark 4.1.3 with Iceberg 1.12.0 returned more rows. In the seed that was traced, these were exactly the keys of an equality delete, which Spark had omitted in an earlier query.
 With `spark.sql.iceberg.executor-cache.enabled` off, Spark agrees on all four, and on 24 other seeds. A wrong guess was that the library loses the partition values of a dropped source column; a test shows that it keeps them.
 
+The fuzzer's first version drew rows and files in scan order, which differs between runs, so a seed did not fix its steps. In one such run, Spark refused its own table with "Mismatched partition tuples":
+a position delete file that it had written had a NULL partition value. The table was not kept, and the cause is unknown; a dropped source column is the guess. The draws are now sorted, and three runs of a seed wrote the same files. Other seeds may still meet that case.
+
 ## What is left
 
 1. **Catalogs.** Implement `IcebergFormat.TableLoader` for REST, then `CREATE CATALOG` and three-part names. Give the format a store with vended credentials. Nothing has read Iceberg through SQL, from S3, or under faults yet.
