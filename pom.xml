@@ -6,7 +6,7 @@
 
   <groupId>dev.keelson</groupId>
   <artifactId>keelson-parent</artifactId>
-  <version>0.1.0-SNAPSHOT</version>
+  <version>0.6.0-SNAPSHOT</version>
   <packaging>pom</packaging>
   <description>A fault-tolerant cluster engine for batch and stream SQL</description>
 

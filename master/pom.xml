@@ -6,7 +6,7 @@
   <parent>
     <groupId>dev.keelson</groupId>
     <artifactId>keelson-parent</artifactId>
-    <version>0.1.0-SNAPSHOT</version>
+    <version>0.6.0-SNAPSHOT</version>
   </parent>
 
   <artifactId>keelson-master</artifactId>

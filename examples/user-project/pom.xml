@@ -18,7 +18,7 @@
     <dependency>
       <groupId>dev.keelson</groupId>
       <artifactId>keelson-api</artifactId>
-      <version>0.1.0-SNAPSHOT</version>
+      <version>0.6.0-SNAPSHOT</version>
     </dependency>
   </dependencies>
 
