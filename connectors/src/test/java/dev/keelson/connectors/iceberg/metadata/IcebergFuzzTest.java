@@ -2,6 +2,7 @@ package dev.keelson.connectors.iceberg.metadata;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Comparator;
 import com.google.common.collect.Lists;
 import com.google.common.hash.HashCode;
 import com.google.protobuf.ByteString;
@@ -262,7 +263,7 @@ final class IcebergFuzzTest extends IcebergTableFixture {
     }
     List<Integer> indexes = pickValue(List.of(1), List.of(0, 1), List.of(0));
     List<List<Object>> keys =
-        Stream.generate(() -> pickValue(scan.rows()))
+        Stream.generate(() -> pickRow(scan))
             .limit(3)
             .map(row -> Lists.transform(indexes, row::get))
             .toList();
@@ -271,6 +272,7 @@ final class IcebergFuzzTest extends IcebergTableFixture {
         .openLog(FixedReservation::new)
         .refreshSnapshot()
         .forEachFile(file -> files.add((IcebergFile) file));
+    files.sort(Comparator.comparing(file -> file.data().specId() + " " + file.data().partition()));
     org.apache.iceberg.DataFile data = pickValue(files).data();
     Table table = openTable();
     table
@@ -284,6 +286,12 @@ final class IcebergFuzzTest extends IcebergTableFixture {
         .commit();
   }
 
+  /** The order of files differs between runs, and must not change the steps of a seed. */
+  private List<Object> pickRow(Scan scan) {
+    List<String> texts = formatRows(scan);
+    return scan.rows().get(texts.indexOf(pickValue(texts.stream().sorted().toList())));
+  }
+
   /** Compares a column with one of its values. The files are small, so that is often a bound. */
   private void assertFilterKeepsMatches(Scan scan) {
     int columnIndex = random.nextInt(scan.columns().size());
@@ -291,7 +299,7 @@ final class IcebergFuzzTest extends IcebergTableFixture {
     if (!type.fields().isEmpty()) {
       return;
     }
-    Object value = pickValue(scan.rows()).get(columnIndex);
+    Object value = pickRow(scan).get(columnIndex);
     BuiltInScalar function =
         value == null
             ? pickValue(BuiltInScalar.IS_NULL, BuiltInScalar.IS_NOT_NULL)
