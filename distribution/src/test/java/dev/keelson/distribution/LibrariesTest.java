@@ -35,7 +35,8 @@ class LibrariesTest {
                   "startVirtualThread",
                   "newVirtualThreadPerTaskExecutor",
                   "mapConcurrent")
-              .anyMatch(content::contains)) {
+              // A class file stores each name after its length.
+              .anyMatch(name -> content.contains((char) name.length() + name))) {
             classNames.add(entry.getName());
           }
         }
