@@ -23,6 +23,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -40,6 +41,12 @@ class CorrectionConflictTest {
   private LocalTables tables;
   private SinkCommitter stream;
   private int streamCommitCount;
+
+  /** The first case would otherwise spend most of its timeout on the start of Spark. */
+  @BeforeAll
+  static void startSpark() {
+    var _ = SparkSql.runStatement("SELECT 1");
+  }
 
   @BeforeEach
   void createTable(@TempDir Path directory) {

@@ -39,7 +39,9 @@ final class HungThreadHistoryCheckTest {
             "--directory=" + directory);
 
     assertThat(exitStatus).as(output.toString()).isZero();
-    assertThat(output.toString()).contains("SUCCEEDED", "HANG_LEADER_THREAD");
+    assertThat(output.toString())
+        .contains("SUCCEEDED", "HANG_LEADER_THREAD")
+        .containsAnyOf("HANG_PUBLISHER_THREAD", "HANG_WORKER_THREAD");
   }
 
   static String joinKindsWithoutHangs(List<? extends Enum<?>> kinds) {

@@ -2,7 +2,6 @@ package dev.keelson.connectors.iceberg.metadata;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Comparator;
 import com.google.common.collect.Lists;
 import com.google.common.hash.HashCode;
 import com.google.protobuf.ByteString;
@@ -28,6 +27,7 @@ import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
