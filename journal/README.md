@@ -13,6 +13,7 @@ of its decision; the [manual](../README.md#documentation) describes the present.
 - [One columnar JSON decoder](json-decoder.md): One decoder that scans a member of 96 records at a time cut a nested event from about 12,000 ns in a job to about 300 ns in a microbenchmark.
 - [Parquet: an own reader, writer and Snappy decoder](parquet.md): The own reader is 10 to 25% faster than Trino's when warm and about twice as fast cold, and Snappy remains the largest cost.
 - [Filters inside the Parquet reader](scan-filters.md): Decoding the remaining columns only for matching rows saved about a quarter of the CPU time of 20 TPC-DS queries with large scans.
+- [A cache of decompressed Parquet pages](page-cache.md): Caching pages in idle memory makes repeated TPC-H queries 2.05 times as fast on 8 cores and 1.3 to 1.5 times on 32, which misses both targets against DuckDB.
 - [Warnings from readers](reader-warnings.md): A reader that rounds values or may have misread a title gives one warning per column, because documented programs rule out a refusal.
 - [Files and stores of other programs](foreign-files.md): Files from pandas, pyarrow and Spark exposed three wrong values, so readers now distrust defective statistics and convert or refuse legacy dates.
 - [Delta tables that other engines share](delta-interoperability.md): A table stores its primary key and keeps its constraints through a replacement, and digests detect log files that another engine overwrites.
@@ -52,7 +53,7 @@ of its decision; the [manual](../README.md#documentation) describes the present.
 
 - [Pull against push shuffle](pull-against-push.md): At 130 MB per worker, push took 94.5 s and pull 94.6 s, because the slow shuffles had come from a defect of the fetcher.
 - [Packed rows in exchanges, windows and deduplication](packed-rows.md): Packed rows and reused arrays made the warm nightly job 1.22 times as fast, at equal shuffled bytes.
-- [Rows that stay packed between operators](row-layouts.md): Passing packed rows between operators gains at most 1.06 times, which misses the target of 1.15, because packing was a small part of their cost.
+- [Rows that stay packed between operators](row-layouts.md): Passing packed rows between operators gains 1.05 times on a loaded Xeon and nothing in warm jobs on an idle EPYC, which misses the target of 1.15.
 - [Fewer shuffle bytes: correlated columns and runs](correlated-columns.md): Residuals and runs remove about a third of the large shuffles' bytes, but the disks' peak of 48 bytes per scan misses the target of 45.
 - [The cost of a shuffled row](shuffle-speed.md): The kernel cost as much as the codec, so fewer bytes and direct reads of local files came before vector packing.
 - [2,000 maps times 2,000 reducers on 8 workers](small-shuffle-blocks.md): Storing ranges of partitions in one block, and small outputs in one file, cut the cold job from 67 s to 46 s.
@@ -60,7 +61,7 @@ of its decision; the [manual](../README.md#documentation) describes the present.
 - [The ranges of a partition on few workers](range-placement.md): At most four workers share a partition, so by calculation a loss of 10% reads 34% of the partitions again instead of 81%.
 - [Prefetching ranges during the scan](range-prefetch.md): Prefetching moved 30% of the next stage into the scan, but the one measured job was not faster.
 - [Ordered pull: maps that write sub-partitions](merged-pull.md): Maps that order their rows by sub-partition need no second pass, which cut the deduplication on 32 machines from 156 s to 92 s.
-- [Pushing large shuffles to owners](push-shuffle.md): Owners that fetch during the maps read each shuffled byte from disk once, and took 651 s against 713 s on 32 machines.
+- [Pushing large shuffles to owners](push-shuffle.md): Owners that fetch during the maps took 651 s against 733 s on 32 machines, which ties with ordered pull and misses the target of 1.3 times.
 - [Memory traffic between operators, and why wide rows are shuffled twice](exchange-memory-traffic.md): Buffered scatters and fewer copies save about 5% of the CPU time, and shuffling wide rows once would save at most 9%.
 - [The serial stages of a large job](serial-stages.md): The number of shuffles in sequence matters more than their bytes, so the planner removes and overlaps stages.
 - [The size of output files](output-files.md): A later stage writes small outputs, so the invoice lines of a job with 2,000 partitions have 16 files instead of 2,000.
