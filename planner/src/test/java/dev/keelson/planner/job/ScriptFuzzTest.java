@@ -86,7 +86,7 @@ class ScriptFuzzTest {
 
   @Test
   void plansOrRefusesEveryMutatedScript() throws IOException {
-    Files.createDirectory(directory.resolve("input"));
+    Files.createFile(Files.createDirectory(directory.resolve("input")).resolve("_SUCCESS"));
     SCRIPTS.forEach(this::planScript);
     List<String> vocabulary =
         Stream.concat(SCRIPTS.stream().flatMap(ScriptFuzzTest::splitTokens), ODD_TOKENS.stream())
