@@ -25,6 +25,7 @@ class TableDigestTest {
           "not_null_columns",
           "max_lengths",
           "skips_malformed_records",
+          "accepts_ambiguous_records",
           // The plan has these as the keys and the input expressions of its operators.
           "primary_key",
           "computed_columns",
