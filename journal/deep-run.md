@@ -100,3 +100,73 @@ So the stand-in shows what a design costs in CPU time and written bytes. Waits a
 
 **Question.** On the base, how do splitting on demand, push and [ordered pull](merged-pull.md) compare, and where does their time go? Does the loading of exact ranges end the repeated disk reads?
 One machine cannot answer this, as the stand-in shows.
+
+**Answer.** Both new designs end most of the waits and halve the disk reads, and neither is clearly faster on 32 workers. The job is **1.09 times** as fast as at f8fc715c, so the target of 1.3 is **missed**.
+The cores of the two large stages are now busy, and half of that time is the kernel, the tunnel and stolen time. Only fewer bytes and cheaper operators can shorten them further.
+
+These are **single runs** on cold JVMs without AOT caches, beside the stream and the small jobs. The jobs of this table ran one after another on the same machines, whose median CPU probe took 15 to 16 ms. Times count from the logged submission.
+The last three columns are b339e9e8, which also has packed rows between operators; push also has 9034a442. All tables had the digests of f8fc715c. DuckDB did not check this size.
+
+| Seconds | f8fc715c | Split on demand | [Push](push-shuffle.md) | Ordered pull |
+|---|---|---|---|---|
+| Computed scan; the generator takes about 213 | 244 | 236 | 300 | 244 |
+| Deduplication | 156 | 124 | 81 | 89 |
+| Window | 124 | 126 | 71 | 123 |
+| **Those three** | **524** | **486** | **452** | **456** |
+| Lane days | 10 | 11 | 48 | 10 |
+| Legs, shipment facts and prices | 85 | 89 | 81 | 92 |
+| Invoices, files and commit | 114 | 116 | 110 | 112 |
+| **The job** | **733** | **702** | **691** | **670** |
+| An earlier build of the design, on the same machines | | | 651 | 647 |
+
+Push moves each transfer into the stage before, so only the sum of the three stages compares. In its lane days, a worker was excluded without an injected fault, because it "cannot fetch" from another; that cost about 38 s, and its cause was not found.
+The pull run had two exclusions for a slow CPU, and a profiler was attached to one worker during its window. The earlier builds are 7d501a48 and 81354a14. They show that runs differ by more than the two designs do.
+
+| Other figures | f8fc715c | Split on demand | Push | Ordered pull |
+|---|---|---|---|---|
+| Idle share of the deduplication | 17% | 14% | 2% | 0% |
+| Idle share of the window | 4% | 4% | 6% | 10% |
+| Disk bytes read in the deduplication, per byte of its input | 3.5 | 3.4 | 1.2 | 0.9 |
+| Disk bytes read per scan | 111 | 110 | 59 | 54 |
+| Disk bytes written per scan | 82 | 79 | 82 | 53 |
+| Peak disk, bytes per scan | 51 | 51 | 52 | 52 |
+| Received bytes per scan | 36 | 35 | 41 | 36 |
+| Shuffle requests | Not counted | 140,000 | 98,000 | 168,000 |
+| Stream lag p99, s | 2.0 | 1.2 | 1.1 | 1.2 |
+| Small job p95, s | 0.24 | 0.28 | 0.31 | 0.31 |
+
+The cause of finding 1 is confirmed. A split on demand took 56 ms of CPU time, but **1.1 s** from its first request until it was ready.
+
+The fault schedule ran on a second set of machines, with b339e9e8. Three workers paused at 28%, the leader was cut off at 50%, and three workers died at 81%. Ordered pull took 656 s there without faults, in an earlier build.
+
+| With faults | Split on demand | Push | Ordered pull |
+|---|---|---|---|
+| The job, s | 847 | 768 | 767 |
+| Recomputed task-seconds | 1,778 | 1,408 | 1,422 |
+| Digests | Not computed | Equal | Equal |
+
+### Where the time goes with ordered pull
+
+Shares are percent of the core time until the 90%. No tail is longer than a second.
+
+| Phase | 50% | 90% | Last | Compute | Send | Stolen | Waits: store | Shuffle | No task |
+|---|---|---|---|---|---|---|---|---|---|
+| Computed scan | 242 | 244 | 244 | **88** | 9 | 3 | 0 | 0 | 0 |
+| Deduplication | 333 | 333 | 333 | 42 | **41** | 17 | 0 | 0 | 0 |
+| Window | 455 | 455 | 456 | **46** | 32 | 12 | 4 | 6 | 0 |
+| Lane days | 466 | 466 | 466 | 26 | **44** | 19 | 0 | 4 | 6 |
+| Legs and shipment facts | 524 | 525 | 525 | **63** | 22 | 7 | 0 | 6 | 1 |
+| Prices | 557 | 557 | 558 | **62** | 16 | 6 | 0 | 12 | 4 |
+| Invoices and files | 666 | 666 | 667 | 23 | 20 | 8 | **32** | 4 | 12 |
+| The job | | | 670 | 59 | 21 | 8 | 6 | 3 | 3 |
+
+After the scan, this job takes 426 s, which is 1.9 times the deep run's limit of 220 s.
+
+## What is left
+
+1. Choose between the designs on 120 or more workers, and with stored input. Push has larger blocks and uses a store-bound scan without further work. Ordered pull has no state in the leader, and writes a third fewer bytes.
+   The two also combine: owners could store ordered maps without decoding them.
+2. Move fewer bytes (findings 4 and 5), and overlap the upload (finding 6). The last phase takes 112 s, and its cores are idle for half of that.
+3. Packed rows between operators hardly changed the window's user time on these machines: 64 s against 65 s with splits on demand. Find out why.
+4. Healthy workers are still excluded (finding 7), in five of the seven jobs without faults.
+5. The stand-in does not bound the workers' page caches.

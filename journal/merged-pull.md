@@ -72,8 +72,8 @@ The deeper queue was not measured by itself. With both corrections, the job sent
 With runs of 150,000 rows this had spoiled a twentieth of each map, and nobody had noticed. With one run per map it spoiled everything. One small batch of plain strings likewise moved `scan_type` out of the packed rows.
 The writer now defers small first batches, and small plain batches join the inline dictionary. The stand-in could not show this, because its two partitions give short runs.
 
-**Loading ahead made the disk reads worse.** The first version loaded 64 KB or more of each map, one window ahead, and assumed that it stayed for 20 s. A page stayed for about 10 s on the busiest sources.
-Their reads then missed, the kernel's read-ahead took over, and they read 300 MB/s to send 35 MB/s. Small windows without a look-ahead ended that.
+**Loading ahead made the disk reads worse.** The first version loaded 64 KB or more of each map, one window ahead, and assumed that it stayed for 20 s. The busiest sources probably evicted it sooner.
+They read 300 MB/s to send 35 MB/s, as the read-ahead of the kernel would cause. Small windows without a look-ahead ended that.
 
 **The window stage gained little.** It had no shuffle waits on the base to begin with. In a profile of one worker, decoding the input took 9% of the task's samples, and the shuffle's I/O thread took a tenth of the core.
 The rest is the operators, and the kernel and tunnel at about 16 s per GB including stolen time.
