@@ -168,5 +168,5 @@ After the scan, this job takes 426 s, which is 1.9 times the deep run's limit of
    The two also combine: owners could store ordered maps without decoding them.
 2. Move fewer bytes (findings 4 and 5), and overlap the upload (finding 6). The last phase takes 112 s, and its cores are idle for half of that.
 3. Packed rows between operators hardly changed the window's user time on these machines: 64 s against 65 s with splits on demand. Find out why.
-4. Healthy workers are still excluded (finding 7), in five of the seven jobs without faults.
+4. Five of the seven jobs without faults excluded a worker (finding 7). Whether those workers were healthy was not examined.
 5. The stand-in does not bound the workers' page caches.
