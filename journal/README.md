@@ -60,8 +60,8 @@ of its decision; the [manual](../README.md#documentation) describes the present.
 - [Sub-partitions: splitting large partitions at their sources](sub-partitions.md): Sources split large partitions on demand, so partitions of 25 million rows take 29 s instead of 50 s, about as long as small ones.
 - [The ranges of a partition on few workers](range-placement.md): At most four workers share a partition, so by calculation a loss of 10% reads 34% of the partitions again instead of 81%.
 - [Prefetching ranges during the scan](range-prefetch.md): Prefetching moved 30% of the next stage into the scan, but the one measured job was not faster.
-- [Ordered pull: maps that write sub-partitions](merged-pull.md): Maps that order their rows by sub-partition need no second pass, which cut the deduplication on 32 machines from 156 s to 92 s.
-- [Pushing large shuffles to owners](push-shuffle.md): Owners that fetch during the maps took 651 s against 733 s on 32 machines, which ties with ordered pull and misses the target of 1.3 times.
+- [Ordered pull: maps that write sub-partitions](merged-pull.md): Maps that order their rows by sub-partition need no second pass, so the deduplication on 32 machines takes 89 s against 124 s with splits on demand.
+- [Pushing large shuffles to owners](push-shuffle.md): Owners that fetch during the maps took 651 and 691 s against 733 s on 32 machines, which ties with ordered pull and misses the target of 1.3 times.
 - [Memory traffic between operators, and why wide rows are shuffled twice](exchange-memory-traffic.md): Buffered scatters and fewer copies save about 5% of the CPU time, and shuffling wide rows once would save at most 9%.
 - [The serial stages of a large job](serial-stages.md): The number of shuffles in sequence matters more than their bytes, so the planner removes and overlaps stages.
 - [The size of output files](output-files.md): A later stage writes small outputs, so the invoice lines of a job with 2,000 partitions have 16 files instead of 2,000.
@@ -168,7 +168,7 @@ of its decision; the [manual](../README.md#documentation) describes the present.
 - [Where the night run's time goes on 600 workers](time-profile.md): The job took 85.3 s, or 2.1 times the limit, because the store bounds the scan and the cores then idle for 43% of the time.
 - [600 workers on one machine](packed-cluster.md): Fixed costs per process and per pair of workers dominate; the job took 119 s warm on one machine, but did not finish on 60 one-core machines.
 - [300 million scans per worker](real-volume.md): With sub-partitions, partitions of 300 million rows cost no more than small ones, and 12 workers processed 3.6 billion scans in 575 s.
-- [The deep run: a night that is both wide and deep](deep-run.md): With 0.5.0, 450 workers processed 112.5 billion scans in 928 s, and needed three times the hardware's limit after the scan.
+- [The deep run: a night that is both wide and deep](deep-run.md): With 0.5.0, 450 workers processed 112.5 billion scans in 928 s; on 32 workers, push and ordered pull tie, and a gain of 1.09 times misses the target of 1.3.
 - [The time budget of the deep run](deep-run-budget.md): Of eight unbuilt changes, the first five would bring the deep run from an estimated 770 s to between 545 and 630 s, against a target of 580 s.
 - [Earlier figures](first-release-figures.md): At 0.1.0, the cold nightly job took 16.7 s on 16 cores, which was 7.3 times as fast as Spark and 1.96 times as fast as DuckDB.
 - [Figures of releases 0.2.0 and 0.3.0](second-release-figures.md): The nightly job became 1.4 times as fast cold and 1.5 times warm as at 0.1.0, and most targets of that time were missed.
