@@ -66,6 +66,11 @@ Ten Delta sinks miss the target of 2 s. In the last two runs the four cores were
 
 The publisher now also downloads up to eight staged files of a PostgreSQL commit ahead, as it did for Kafka. That was not measured.
 
+## Independent test
+
+One job wrote two PostgreSQL and three Delta sinks through 38 kills, pauses and database crashes, beside 203 outside statements that changed columns, triggers and constraints. All 355 observed PostgreSQL states and 2,155 Delta versions
+were prefixes of a model's result. In 32 cases of restores, renames and edited markers, states and error codes equalled those of 0.5.0. The test did not cover PgBouncer, network delay, Kafka sinks, partitioned tables or several databases.
+
 ## What is left
 
 - The first commit of a publisher still takes 70 round trips, after about 15 for the fence. Pipelining it without predictions would halve that, if a timeout made its successor start without a pipeline.

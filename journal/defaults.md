@@ -47,7 +47,7 @@ A stored plan without `refuses_ambiguous_records` therefore keeps its NULLs unti
 | The viewer token read input values | Only named viewers were redacted. | Both are. |
 | The UI wrote twice, and lost a cancellation | It had a new request id per run, and one timeout of 120 s. | It follows the Java client: the same id, the generation header, and probes of the leader. |
 | Adjacent objects were invalid JSON | A line was one record. | A line is split only after it has failed, so ordinary lines need no search for `}{`. The reader of documents would have been slower, and has no dead letters for syntax errors. |
-| Compressed data without a suffix was invalid text | The name selected the codec. | Commons Compress detects it. Its signature for zlib also matches the text `x^`, so zlib still needs a suffix. |
+| Compressed data without a suffix was invalid text | The name selected the codec. | Commons Compress detects it. Its signatures for zlib and bzip2 also match the texts `x^` and `BZh`, so those still need a suffix. |
 | Client properties of Kafka had no effect | Keelson's fetcher and batches bypass them. | A submission refuses them. `client.rack` cannot simply be obeyed, because only a leader confirms the end of a partition. |
 | A second Debezium change at one position was dropped | An equal position counted as a repetition, which holds only for PostgreSQL. | The offsets order such changes. A digest of each applied change would also keep a replay from moving backward, but needs more state per key. |
 
@@ -60,6 +60,18 @@ These cases cannot be decided from the input. The first two stop no stream job t
 | Connect writes a default in place of NULL | A read column that is optional with a default needs `replace-null-with-default`. | Records without a schema, and a skipped `TRUNCATE`, leave no trace. |
 | A Protobuf message of another file | A second schema id needs `protobuf.url` or `protobuf.single-file`. | Each task compares only its own records. |
 | A CSV title that fills every field | A job that writes a table needs `csv.skip-lines` or a column list. | A query still only warns. Every plain file of words needs the option too. |
+
+## Independent test
+
+About 100 cases on real clusters, most of them also on 0.5.0, found no new wrong rows, and these faults:
+
+| Case | Outcome |
+|---|---|
+| A CSV file that starts with `BZh` was refused as corrupt bzip2. | Fixed. bzip2 needs a suffix, as in 0.5.0. |
+| Connect's records of a table with a column `payload` gave the whole row in that column, and NULL in the others. | A job that reads another column is now refused. Unwrapping would silently change scripts that read the envelope on purpose. A job that reads only `payload` is still wrong (envelopes-1), because records are checked only when they lack a read column. |
+| Sparse records with `data`, `body` or `user` objects are refused as envelopes, also where a filter drops them (envelopes-2). | Open. One outside request in a logged `body` can fail a scan, so the rule for known names may be too broad. |
+| A `MERGE` that only inserts is refused at an empty file (exports-1). | Open. The sink's mode does not tell which kinds of change a statement has. |
+| An overwrite still accepts `[]`, and a CSV file with only a header. | These are valid exports without rows. |
 
 ## What is left
 

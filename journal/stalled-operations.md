@@ -56,6 +56,17 @@ In `HungThreadTest`, on a machine with a load average of 40 on 32 cores, the gre
 A history check of 130 s with seed 7 had 16 hangs of 5 to 25 s and three kills of Kafka or PostgreSQL, and no violation. The hangs replaced three publishers and two leaders; the others were too short or hit idle threads.
 Its greatest lag was 40 s. That includes the outages and overlapping faults, and was not attributed to them.
 
+## Independent test
+
+A test on real clusters found no wrong total through storage outages, lost workers, hedged conditional writes, row locks of 20 s and pauses of 26 s. It found that healthy operations were replaced:
+
+| Case | Outcome |
+|---|---|
+| A PostgreSQL login of 9 s made the leader resign four times in 30 s, because pgJDBC connects on its own thread. | Fixed by naming that frame as a client's. The real cluster's case was not run again; `ClientProgressTest` has the real driver. |
+| A Java function that waited 10 s in the JDK's HTTP client restarted its stream job twice. | Fixed in the same way. The list of such clients is open-ended, so time in user code probably needs a timeout of its own instead. |
+| A function that sleeps for 40 s takes 107 s and four restarts, against 41 s in 0.5.0. | Open, with an upgrade step. |
+| A commit of 700 rows whose triggers take 0.1 s each was still being repeated after 150 s, as in 0.5.0 (triggers-1). | Open. The likely cause is the socket timeout of 60 s on statements that `SessionWatchdog` does not cover. |
+
 ## What is left
 
 - No test hangs a table copy, an outcome probe or a result read on real processes. They share the mechanism, but their replacement is unverified.

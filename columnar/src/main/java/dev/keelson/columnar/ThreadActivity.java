@@ -18,8 +18,11 @@ public final class ThreadActivity {
   private static final List<String> SOCKET_CLASS_PREFIXES =
       List.of("java.net.Socket", "sun.nio.ch.SelectorImpl");
 
-  /** Kafka's clients use their sockets on other threads, and limit each wait for those. */
-  private static final List<String> CLIENT_CLASS_PREFIXES = List.of("org.apache.kafka.");
+  /**
+   * Kafka's clients, pgJDBC's login and the JDK's HTTP client use their sockets on other threads.
+   */
+  private static final List<String> CLIENT_CLASS_PREFIXES =
+      List.of("org.apache.kafka.", "org.postgresql.Driver", "jdk.internal.net.http.");
 
   private final long threadId;
   private long lastUsage = -1;

@@ -152,9 +152,21 @@ public final class DeclaredFields {
     long minMatchCount =
         hasOnlyWrappers ? 1 : 1 + Math.max(Math.max(1, recordMatchCount), names.size() / 2);
     return recordFields.stream()
-        .filter(field -> !missingNames.isEmpty() && !isDeclared(field.name()))
+        .filter(field -> !missingNames.isEmpty())
+        .filter(field -> !isDeclared(field.name()) || isOutboxEnvelope(field, recordFields))
         .flatMap(field -> listEnvelopes(List.of(), field, missingNames, minMatchCount))
         .findFirst();
+  }
+
+  /**
+   * Returns whether {@code field} is the payload of Kafka Connect, and its row has a payload too,
+   * as that of an outbox table does. The declared column may then mean either.
+   */
+  private boolean isOutboxEnvelope(StoredField field, List<StoredField> recordFields) {
+    return field.name().equals("payload")
+        && findField(field.fields(), "payload").isPresent()
+        && findField(recordFields, "schema").isPresent()
+        && !isDeclared("schema");
   }
 
   private Stream<Envelope> listEnvelopes(

@@ -49,7 +49,8 @@ class DeliveredFilesTest {
     "gz, scans.json",
     "gz, scans.zst",
     "zstd, scans",
-    "bzip2, scans",
+    "bzip2, scans.bz2",
+    "bzip2, scans.gz",
     "xz, scans",
     "xz, scans.xz",
     "lz4-framed, scans.lz4",
@@ -76,6 +77,18 @@ class DeliveredFilesTest {
     Files.move(directory.resolve(name), directory.resolve("moved-" + name));
     assertThat(readNewIds()).isEmpty();
     assertThat(readNewIds()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"BZh7Kq", "x^2"})
+  void readsTextThatStartsWithASignature(String text) throws IOException {
+    Files.writeString(directory.resolve("codes.csv"), text + "\nabc\n");
+    List<Field> columns = List.of(new Field("code", DataType.VARCHAR));
+
+    assertThat(
+            new TestTables(directory.resolve(".storage"))
+                .readRows(TestTables.defineFiles(columns, directory.resolve("codes.csv"), "csv")))
+        .containsExactly(List.of(text), List.of("abc"));
   }
 
   /** The name suggests plain text, so the planner divides the file into ranges. */

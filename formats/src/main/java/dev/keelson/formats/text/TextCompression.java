@@ -74,13 +74,13 @@ enum TextCompression {
         .orElse(NONE);
   }
 
-  /** Hadoop's codecs have no signature, and that of zlib can be the start of a text. */
+  /** Hadoop's codecs have no signature, and those of zlib and bzip2 can be the start of a text. */
   static TextCompression detectCompression(String uri, byte[] signature) {
     try {
       return switch (CompressorStreamFactory.detect(new ByteArrayInputStream(signature))) {
         case CompressorStreamFactory.GZIP -> GZIP;
         case CompressorStreamFactory.ZSTANDARD -> ZSTD;
-        case CompressorStreamFactory.BZIP2 -> BZIP2;
+        case CompressorStreamFactory.BZIP2 -> ofFile(uri) == NONE ? NONE : BZIP2;
         case CompressorStreamFactory.LZ4_FRAMED -> LZ4_FRAMED;
         case CompressorStreamFactory.SNAPPY_FRAMED -> SNAPPY_FRAMED;
         case CompressorStreamFactory.XZ -> XZ;

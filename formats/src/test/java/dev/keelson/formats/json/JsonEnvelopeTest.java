@@ -204,6 +204,17 @@ class JsonEnvelopeTest {
         .containsOnly(Collections.singletonList(null));
   }
 
+  @Test
+  void refusesRecordOfKafkaConnectWhoseRowHasTheDeclaredPayload() {
+    List<Field> columns = List.of(ID, new Field("payload", DataType.VARCHAR));
+    String record = "{'schema':{'type':'struct'},'payload':{'payload':'text','id':1}}";
+
+    assertThat(decodeCopies(parseFormat(columns), columns, record))
+        .allSatisfy(row -> assertThat(row.toString()).contains("'json.row-path' = 'payload'"));
+    assertThat(decodeCopies(parseFormat(columns, JsonFormat.ROW_PATH, "payload"), columns, record))
+        .containsOnly(List.of(1L, "text"));
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
