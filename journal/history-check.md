@@ -163,7 +163,7 @@ Real leaders reach only Delta's epoch check in this way. For PostgreSQL and Kafk
 
 ### On separate machines
 
-The project's lead ran this one: commit f69c034, seed 9107, two rounds of 180 s, without TLS, on 20 workers, 3 masters and 2 MinIO nodes, each its own machine.
+This one ran: commit f69c034, seed 9107, two rounds of 180 s, without TLS, on 20 workers, 3 masters and 2 MinIO nodes, each its own machine.
 
 | Kind | Faults from outside |
 |---|---|

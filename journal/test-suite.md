@@ -19,6 +19,22 @@ All times are single runs on that machine at a load average of 60 to 120, so the
 Concurrent JVMs could choose the same free TCP port before a server bound it, or while it restarted. This was not observed.
 A port range per JVM would need an option in the cluster launcher, so whoever chooses a port binds the UDP port of the same number instead.
 
+## One queue
+
+The suite then grew to 35 minutes on 32 idle cores. Maven tested each module before it compiled the next, with four JVMs, and the known issues' scripts ran after another build.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| The runner | A queue of processes, each JUnit's console launcher for one class, with the linters and scripts as further jobs | Surefire in one aggregating module. It merges the class paths and working directories, and gives a cluster test the same share as a unit test. |
+| Tiers | Derived from the fixtures that a class refers to | Annotations on 480 classes, which a test that gains a server would not update |
+| Servers | Each class still starts its own. | Sharing them. Many tests kill or pause their servers, and the starts now overlap other tests. The gain was not measured. |
+
+The first full run had 510 jobs and took 34.7 minutes, at a load average of 80 to 120 from other work. It used 583 CPU-minutes, so 32 idle cores need at least 18 minutes.
+A JVM per class repeats the compilers' work, which is the price of the queue. The longest jobs were the Java linters with 1,402 s, because they still follow the order of the modules, and `UpgradeTest` with 867 s.
+The next steps are to lint each module as a job of its own against the compiled classes, and to divide `UpgradeTest` by release.
+
+The higher concurrency exposed two faults of the system. The migration of a monitored directory from 0.1.0 confused files that were written within one tick of the clock, and a submission that filled the leader's heap beside garbage was not recorded for the next leader.
+
 ## Failures under load
 
 Two of the three were faults of the system, although each looked like a timing problem of its test.
