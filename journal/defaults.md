@@ -68,9 +68,9 @@ About 100 cases on real clusters, most of them also on 0.5.0, found no new wrong
 | Case | Outcome |
 |---|---|
 | A CSV file that starts with `BZh` was refused as corrupt bzip2. | Fixed. bzip2 needs a suffix, as in 0.5.0. |
-| Connect's records of a table with a column `payload` gave the whole row in that column, and NULL in the others. | A job that reads another column is now refused. Unwrapping would silently change scripts that read the envelope on purpose. A job that reads only `payload` is still wrong (envelopes-1), because records are checked only when they lack a read column. |
-| Sparse records with `data`, `body` or `user` objects are refused as envelopes, also where a filter drops them (envelopes-2). | Open. One outside request in a logged `body` can fail a scan, so the rule for known names may be too broad. |
-| A `MERGE` that only inserts is refused at an empty file (exports-1). | Open. The sink's mode does not tell which kinds of change a statement has. |
+| Connect's records of a table with a column `payload` gave the whole row in that column, and NULL in the others. | Such a record is refused, unless the declaration has `schema` or a `ROW` that describes the envelope. Unwrapping would silently change scripts that read the envelope on purpose. The first fix checked only records that lack a read column, and so missed a job that reads only `payload`. |
+| Sparse records with `data`, `body` or `user` objects are refused as envelopes, also where a filter drops them (envelopes-2). | Kept. Requiring each producer's own fields, such as `specversion`, would read home-made envelopes as NULLs again, and a refusal is the lesser fault. |
+| A `MERGE` that only inserts was refused at an empty file. | Fixed. The sink's definition tells that the statement only inserts. |
 | An overwrite still accepts `[]`, and a CSV file with only a header. | These are valid exports without rows. |
 
 ## What is left

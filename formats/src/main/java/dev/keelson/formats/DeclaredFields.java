@@ -25,6 +25,8 @@ public final class DeclaredFields {
 
   private static final CharMatcher SEPARATORS = CharMatcher.anyOf("_-. ");
   private static final String SPARSE_REMEDY = "If NULL is right, add the field to the declaration";
+  private static final String ENVELOPE_REMEDY =
+      "To read the envelope itself, add its field schema to the declaration";
 
   /**
    * The fields that hold the row for Kafka Connect, CloudEvents, Debezium, Amazon EventBridge, SNS
@@ -54,6 +56,7 @@ public final class DeclaredFields {
   private final Set<String> names;
 
   private final boolean acceptsAllRecords;
+  private final boolean hasAmbiguousPayload;
 
   public DeclaredFields(List<Field> fields) {
     this(fields, false);
@@ -69,6 +72,18 @@ public final class DeclaredFields {
     names =
         ImmutableSortedSet.copyOf(
             String.CASE_INSENSITIVE_ORDER, Lists.transform(fields, Field::name));
+    hasAmbiguousPayload =
+        !acceptsAllRecords
+            && !isDeclared("schema")
+            && fields.stream()
+                .anyMatch(
+                    field ->
+                        isPayload(field)
+                            && field.type().fields().stream().noneMatch(DeclaredFields::isPayload));
+  }
+
+  private static boolean isPayload(Field field) {
+    return field.name().equalsIgnoreCase("payload");
   }
 
   /** Returns the declaration of a ROW inside one of these fields. */
@@ -82,7 +97,13 @@ public final class DeclaredFields {
 
   /** Returns whether {@code reason} describes a similar name or an envelope. */
   public static boolean isDeclarationError(String reason) {
-    return reason.endsWith(SPARSE_REMEDY);
+    return reason.endsWith(SPARSE_REMEDY) || reason.endsWith(ENVELOPE_REMEDY);
+  }
+
+  /** {@code rowPathKey} is the option that selects the row. */
+  public static String describeAmbiguousPayload(String rowPathKey) {
+    return "the record is in the envelope of Kafka Connect, and its row also has a field payload. Set '%s' = 'payload' to read that row. %s"
+        .formatted(rowPathKey, ENVELOPE_REMEDY);
   }
 
   public static String describeSimilarName(String declaredName, String storedName) {
@@ -152,21 +173,18 @@ public final class DeclaredFields {
     long minMatchCount =
         hasOnlyWrappers ? 1 : 1 + Math.max(Math.max(1, recordMatchCount), names.size() / 2);
     return recordFields.stream()
-        .filter(field -> !missingNames.isEmpty())
-        .filter(field -> !isDeclared(field.name()) || isOutboxEnvelope(field, recordFields))
+        .filter(field -> !missingNames.isEmpty() && !isDeclared(field.name()))
         .flatMap(field -> listEnvelopes(List.of(), field, missingNames, minMatchCount))
         .findFirst();
   }
 
   /**
-   * Returns whether {@code field} is the payload of Kafka Connect, and its row has a payload too,
-   * as that of an outbox table does. The declared column may then mean either.
+   * Returns whether a declared column {@code payload} can mean both the payload of Kafka Connect's
+   * envelope and a column of the row in it, as in an outbox table. A ROW with a field of that name
+   * means the former.
    */
-  private boolean isOutboxEnvelope(StoredField field, List<StoredField> recordFields) {
-    return field.name().equals("payload")
-        && findField(field.fields(), "payload").isPresent()
-        && findField(recordFields, "schema").isPresent()
-        && !isDeclared("schema");
+  public boolean hasAmbiguousPayload() {
+    return hasAmbiguousPayload;
   }
 
   private Stream<Envelope> listEnvelopes(

@@ -9,6 +9,7 @@ import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.LittleEndian;
 import dev.keelson.columnar.text.Excerpts;
 import dev.keelson.columnar.text.JsonScanner;
+import dev.keelson.formats.DeclaredFields;
 import dev.keelson.formats.RecordGroup;
 import dev.keelson.formats.avro.SchemaCache;
 import dev.keelson.formats.io.BufferPool;
@@ -29,6 +30,10 @@ final class RowExtractor {
   private final JsonFormat format;
   private final @Nullable ConnectEnvelope connectEnvelope;
   private final List<MemberLocator> pathLocators;
+
+  /** Not null if the table declares the envelope's payload, which may be meant as a row's field. */
+  private final @Nullable MemberLocator innerPayloadLocator;
+
   private final RecordGroup rows = new RecordGroup();
   private final ByteWriter rowText = new ByteWriter(0);
   private final int[] rowEnds = new int[RecordGroup.MAX_RECORD_COUNT];
@@ -48,9 +53,17 @@ final class RowExtractor {
         path.isEmpty()
             && ConnectEnvelope.FIELD_NAMES.stream()
                 .anyMatch(format.getDeclaredColumns()::isDeclared);
-    connectEnvelope = declaresEnvelope ? null : new ConnectEnvelope(path, columns);
-    pathLocators = path.stream().map(name -> new MemberLocator(List.of(name))).toList();
-    pathLocators.forEach(MemberLocator::allowNonFiniteNumbers);
+    boolean isAmbiguous =
+        declaresEnvelope && !columns.isEmpty() && format.getDeclaredColumns().hasAmbiguousPayload();
+    connectEnvelope = declaresEnvelope && !isAmbiguous ? null : new ConnectEnvelope(path, columns);
+    innerPayloadLocator = isAmbiguous ? createLocator(ConnectEnvelope.PAYLOAD) : null;
+    pathLocators = path.stream().map(RowExtractor::createLocator).toList();
+  }
+
+  private static MemberLocator createLocator(String fieldName) {
+    MemberLocator locator = new MemberLocator(List.of(fieldName));
+    locator.allowNonFiniteNumbers();
+    return locator;
   }
 
   /**
@@ -133,12 +146,28 @@ final class RowExtractor {
     if (connectEnvelope != null
         && startsWithConnectField(bytes, start, end)
         && connectEnvelope.findPayload(bytes, start, end) instanceof ByteWriter payload) {
+      if (innerPayloadLocator != null) {
+        refuseInnerPayload(innerPayloadLocator, payload);
+        return;
+      }
       selectText(payload);
       selectObject(start, end, ConnectEnvelope.PAYLOAD);
       pathIndex = ConnectEnvelope.countEnvelopeFields(format.getRowPath());
     }
     for (; pathIndex < pathLocators.size() && !isTombstoneKey; pathIndex++) {
       selectField(pathLocators.get(pathIndex), format.getRowPath().get(pathIndex));
+    }
+  }
+
+  private void refuseInnerPayload(MemberLocator locator, ByteWriter payload) {
+    byte[] text = payload.reserve(BufferPool.PADDING_BYTES);
+    text[payload.getSize()] = 0;
+    if (text[0] == '{') {
+      var _ = locator.scanObject(text, 0);
+      if (locator.getEnd(0) != 0) {
+        throw TextValues.createRecordError(
+            DeclaredFields.describeAmbiguousPayload(format.getRowPathKey()));
+      }
     }
   }
 

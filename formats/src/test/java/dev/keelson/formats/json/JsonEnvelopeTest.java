@@ -39,6 +39,7 @@ class JsonEnvelopeTest {
   private static final DataType PRICE = DataType.ofDecimal(20, 3);
   private static final Field ID = new Field("id", DataType.BIGINT);
   private static final Field FEE = new Field("fee_cents", DataType.BIGINT);
+  private static final Field PAYLOAD = new Field("payload", DataType.VARCHAR);
   private static final List<Field> COLUMNS =
       List.of(ID, FEE, new Field("stop", createRowType(new Field("depot_id", DataType.BIGINT))));
 
@@ -204,15 +205,40 @@ class JsonEnvelopeTest {
         .containsOnly(Collections.singletonList(null));
   }
 
-  @Test
-  void refusesRecordOfKafkaConnectWhoseRowHasTheDeclaredPayload() {
-    List<Field> columns = List.of(ID, new Field("payload", DataType.VARCHAR));
-    String record = "{'schema':{'type':'struct'},'payload':{'payload':'text','id':1}}";
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'schema':{'type':'struct'},'payload':{'payload':'text','id':1}}",
+        "{'payload':{'id':1,'payload':'text'},'schema':null}"
+      })
+  void refusesRecordOfKafkaConnectWhoseRowHasTheDeclaredPayload(String record) {
+    List<Field> columns = List.of(ID, PAYLOAD);
 
-    assertThat(decodeCopies(parseFormat(columns), columns, record))
-        .allSatisfy(row -> assertThat(row.toString()).contains("'json.row-path' = 'payload'"));
+    for (List<Field> readColumns : List.of(columns, List.of(ID), List.of(PAYLOAD))) {
+      assertThat(decodeCopies(parseFormat(columns), readColumns, record))
+          .allSatisfy(row -> assertThat(row.toString()).contains("'json.row-path' = 'payload'"));
+    }
     assertThat(decodeCopies(parseFormat(columns, JsonFormat.ROW_PATH, "payload"), columns, record))
         .containsOnly(List.of(1L, "text"));
+  }
+
+  @Test
+  void readsEnvelopeOfKafkaConnectThatTheDeclarationDescribes() {
+    String record = "{'schema':null,'payload':{'payload':'text'}}";
+    List<Field> nestedPayload = List.of(new Field("payload", createRowType(PAYLOAD)));
+    RecordFormat formatWithSchema =
+        parseFormat(List.of(PAYLOAD, new Field("schema", DataType.VARCHAR)));
+
+    assertThat(decodeCopies(formatWithSchema, List.of(PAYLOAD), record))
+        .containsOnly(List.of("{\"payload\":\"text\"}"));
+    assertThat(decodeCopies(parseFormat(nestedPayload), nestedPayload, record))
+        .containsOnly(List.of(List.of("text")));
+    assertThat(
+            decodeCopies(
+                parseFormat(List.of(PAYLOAD)),
+                List.of(PAYLOAD),
+                "{'schema':null,'payload':{'id':1}}"))
+        .containsOnly(List.of("{\"id\":1}"));
   }
 
   @ParameterizedTest

@@ -91,6 +91,9 @@ final class MergePlanner {
     if (!assignsKey) {
       writes.markKeysPreserved();
     }
+    if (listClauses(Match.NOT_MATCHED_BY_TARGET).size() == statement.clauses().size()) {
+      writes.markInsertOnly(name);
+    }
   }
 
   private List<MergeClause> listClauses(Match match) {

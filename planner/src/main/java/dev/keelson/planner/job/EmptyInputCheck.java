@@ -30,7 +30,7 @@ final class EmptyInputCheck {
         continue;
       }
       SinkDefinition sink = sinks.get(root.getOperator().getSink().getSinkIndex());
-      if (!REMOVING_MODES.contains(sink.getMode())) {
+      if (!REMOVING_MODES.contains(sink.getMode()) || sink.getOnlyInserts()) {
         continue;
       }
       for (LogicalNode node : new LogicalPlan(List.of(root)).listNodes()) {

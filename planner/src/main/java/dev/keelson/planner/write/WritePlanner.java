@@ -46,6 +46,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** The sinks and results of a job, which are the roots of its plan. */
@@ -408,10 +409,19 @@ public final class WritePlanner {
    * sink.
    */
   public void setStatementName(Token name, String statementName) {
+    updateSink(name, sink -> sink.setStatementName(statementName));
+  }
+
+  /** Tells that the correction with the target {@code name} neither removes nor updates rows. */
+  public void markInsertOnly(Token name) {
+    updateSink(name, sink -> sink.setOnlyInserts(true));
+  }
+
+  private void updateSink(Token name, Consumer<SinkDefinition.Builder> update) {
     for (Sink sink : sinks.values()) {
       if (sink.name().equals(name)) {
         PlanNode.Builder operator = sink.node().getOperator().toBuilder();
-        operator.getSinkBuilder().getSinkBuilder().setStatementName(statementName);
+        update.accept(operator.getSinkBuilder().getSinkBuilder());
         sink.node().setOperator(operator);
       }
     }

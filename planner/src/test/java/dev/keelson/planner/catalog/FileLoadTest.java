@@ -867,6 +867,8 @@ class FileLoadTest {
       in/a.csv | a.csv _SUCCESS | INSERT OVERWRITE rates SELECT n FROM t | 0
       in | _SUCCESS | INSERT OVERWRITE rates SELECT n FROM t | 0
       in | a.csv | INSERT INTO rates SELECT n FROM t | 10
+      in | a.csv | MERGE INTO rates r USING t ON r.n = t.n WHEN NOT MATCHED THEN INSERT VALUES (t.n) | 10
+      in | a.csv | MERGE INTO rates r USING t ON r.n = t.n WHEN NOT MATCHED THEN INSERT VALUES (t.n) WHEN NOT MATCHED BY SOURCE THEN DELETE | refused
       """)
   void refusesToRemoveRowsAfterFailedExport(
       String path, String names, String statement, String expectedSum) throws IOException {
