@@ -1,7 +1,11 @@
 package dev.keelson.worker.stream;
 
 import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.execution.stream.state.StateScrubber;
 import dev.keelson.protocol.FailureCodec;
+import dev.keelson.protocol.control.OperatorSnapshot;
+import dev.keelson.protocol.control.StateFile;
 import dev.keelson.protocol.control.StreamReport;
 import dev.keelson.protocol.control.StreamTaskId;
 import dev.keelson.protocol.control.TaskSnapshot;
@@ -10,6 +14,11 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -29,6 +38,12 @@ final class LocalExecution implements StreamTask.Listener {
   private final StorageProbe storageProbe;
   private final List<StreamTask> tasks = new ArrayList<>();
   private final Map<StreamTaskId, TaskSnapshot> snapshots = new LinkedHashMap<>();
+  private final StateScrubber scrubber;
+
+  // The scrubber's thread accesses these too.
+  private final Map<StreamTaskId, List<OperatorSnapshot>> liveOperators = new ConcurrentHashMap<>();
+  private final Queue<String> repairWarnings = new ConcurrentLinkedQueue<>();
+
   private @Nullable StreamReport failureReport;
   private boolean isStopped;
 
@@ -36,6 +51,7 @@ final class LocalExecution implements StreamTask.Listener {
     this.context = context;
     this.reports = reports;
     this.storageProbe = new StorageProbe(context);
+    this.scrubber = new StateScrubber(context.stateFiles(), this::listLiveFiles);
   }
 
   ExecutionContext getContext() {
@@ -84,6 +100,28 @@ final class LocalExecution implements StreamTask.Listener {
     }
   }
 
+  /** Blocks. It runs on a background thread, one call at a time. */
+  void scrubFiles() {
+    try {
+      scrubber.scrubFiles(
+          TimeUnit.NANOSECONDS.toMillis(System.nanoTime()),
+          uri ->
+              repairWarnings.add(
+                  "State file %s was damaged or missing in the storage, and was repaired from the copy on worker %s"
+                      .formatted(uri, context.services().workerId())));
+    } catch (KeelsonException e) {
+      // The file stays due. An outage is reported by the uploads.
+      logger.debug("Cannot verify a state file of job {}", context.id().getJobId(), e);
+    }
+  }
+
+  private List<StateFile> listLiveFiles() {
+    return liveOperators.values().stream()
+        .flatMap(List::stream)
+        .flatMap(operator -> operator.getFilesList().stream())
+        .toList();
+  }
+
   void cancelExecution() {
     stopTasks();
     context.network().close();
@@ -99,7 +137,10 @@ final class LocalExecution implements StreamTask.Listener {
     runIfActive(
         () -> {
           snapshots.put(snapshot.getTask(), snapshot);
-          reports.accept(createReport().addSnapshots(snapshot).build());
+          liveOperators.put(snapshot.getTask(), snapshot.getOperatorsList());
+          TaskSnapshot.Builder reported = snapshot.toBuilder();
+          Optional.ofNullable(repairWarnings.poll()).ifPresent(reported::addWarnings);
+          reports.accept(createReport().addSnapshots(reported).build());
         });
   }
 
@@ -127,6 +168,7 @@ final class LocalExecution implements StreamTask.Listener {
   private void stopTasks() {
     if (!isStopped) {
       isStopped = true;
+      liveOperators.clear();
       tasks.forEach(StreamTask::cancel);
     }
   }

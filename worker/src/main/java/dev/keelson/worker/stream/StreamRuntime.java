@@ -37,6 +37,7 @@ public final class StreamRuntime implements AutoCloseable {
   private static final int MAX_REPORT_BYTES = Transport.MAX_FRAME_BYTES / 4 * 3;
   static final Duration STATUS_INTERVAL = Duration.ofMillis(500);
   private static final Duration SWEEP_INTERVAL = Duration.ofSeconds(5);
+  private static final Duration SCRUB_INTERVAL = Duration.ofSeconds(2);
 
   private final WorkerServices services;
   private final Consumer<StreamReport> reports;
@@ -51,6 +52,7 @@ public final class StreamRuntime implements AutoCloseable {
   private final PositionReporter positionReporter;
   private final RangeReadPermits rangeReadPermits;
   private Future<?> sweep = CompletableFuture.completedFuture(true);
+  private Future<?> scrub = CompletableFuture.completedFuture(true);
 
   /** Creates a runtime. {@code reports} sends to the leader, or drops if there is none. */
   public StreamRuntime(WorkerServices services, Consumer<StreamReport> reports) {
@@ -69,6 +71,7 @@ public final class StreamRuntime implements AutoCloseable {
     // Local copies are not synced to disk, so they must not outlive the process.
     directories = new LocalStateDirectories(services.temporaryDirectory().resolve("stream"));
     services.eventLoop().scheduleRepeatedly(SWEEP_INTERVAL, this::startSweep);
+    services.eventLoop().scheduleRepeatedly(SCRUB_INTERVAL, this::startScrub);
   }
 
   /** Replaces an oversized report by a failure, because its frame would close the connection. */
@@ -149,6 +152,13 @@ public final class StreamRuntime implements AutoCloseable {
   private void startSweep() {
     if (sweep.isDone()) {
       sweep = stateExecutor.submit(directories::deleteUnusedDirectories);
+    }
+  }
+
+  /** All jobs share one thread, which bounds the worker's rate of reads. */
+  private void startScrub() {
+    if (scrub.isDone() && !executions.isEmpty()) {
+      scrub = stateExecutor.submit(() -> executions.values().forEach(LocalExecution::scrubFiles));
     }
   }
 

@@ -3,6 +3,7 @@ package dev.keelson.execution.stream.state;
 import com.google.protobuf.ByteString;
 import dev.keelson.protocol.control.StateFile;
 import java.nio.file.Path;
+import java.util.OptionalInt;
 
 /**
  * A state file, restricted to a range of key groups. Any thread may open a cursor or upload it.
@@ -14,6 +15,7 @@ final class SortedRun implements AutoCloseable {
   private final RunLayout layout;
   private final RunIndex index;
   private int idleSnapshotCount;
+  private volatile OptionalInt storedChecksum = OptionalInt.empty();
 
   /** Takes ownership of {@code file}. */
   SortedRun(RunFile file, KeyGroupRange keyGroups) {
@@ -96,8 +98,15 @@ final class SortedRun implements AutoCloseable {
     }
   }
 
+  /** Sets the CRC32C of the whole object in storage. */
+  void setStoredChecksum(int crc32c) {
+    storedChecksum = OptionalInt.of(crc32c);
+  }
+
   StateFile describeFile() {
-    return StateFile.newBuilder()
+    StateFile.Builder description = StateFile.newBuilder();
+    storedChecksum.ifPresent(description::setCrc32C);
+    return description
         .setUri(file.getUri())
         .setByteCount(file.getByteCount())
         .setKeyGroupStart(keyGroups.start())

@@ -22,6 +22,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.Executor;
 import java.util.function.IntConsumer;
+import java.util.zip.CRC32C;
 
 /**
  * Creates state files on the local disk, and copies them to and from durable storage. A file has
@@ -68,6 +69,7 @@ public record StateFiles(
     return run.describeFile().toBuilder()
         .setUri(directoryUri + "/" + UUID.randomUUID() + ".inline")
         .setContent(run.readContent())
+        .clearCrc32C()
         .build();
   }
 
@@ -85,6 +87,7 @@ public record StateFiles(
   }
 
   void uploadRun(SortedRun run, IntConsumer pacer) {
+    CRC32C checksum = new CRC32C();
     try (ObjectUpload upload = objectStore.createUpload(run.describeFile().getUri())) {
       run.getFile()
           .readRange(
@@ -92,10 +95,12 @@ public record StateFiles(
               run.getByteCount(),
               (data, length) -> {
                 pacer.accept(length);
+                checksum.update(data, 0, length);
                 upload.write(data, 0, length);
               });
       run.verifyChecksums();
       upload.completeUniqueName();
+      run.setStoredChecksum((int) checksum.getValue());
     }
   }
 
@@ -112,7 +117,12 @@ public record StateFiles(
       Optional<SortedRun> copy =
           openLocalCopy(file, path, keyGroups)
               .or(() -> openLocalCopy(file, getPartialCopyPath(path, keyGroups), keyGroups));
-      return copy.isPresent() ? copy.get() : openRemoteRun(file, path, keyGroups, executor);
+      SortedRun run =
+          copy.isPresent() ? copy.get() : openRemoteRun(file, path, keyGroups, executor);
+      if (file.hasCrc32C()) {
+        run.setStoredChecksum(file.getCrc32C());
+      }
+      return run;
     } catch (IOException e) {
       throw createDiskError(path, e);
     }
