@@ -18,6 +18,9 @@ public final class Optimizer {
   /** Brings each scan to the columns and the condition with which its splits can be listed. */
   public static void simplifyPlan(LogicalPlan plan, boolean isStream) {
     SortRemoval.removeUnobservableSorts(plan, isStream);
+    if (!isStream) {
+      plan.listNodes().forEach(ConditionNormalizer::normalizeConditions);
+    }
     FunctionKeyPushdown.pushKeys(plan);
     // A stream job's state must not depend on the filters above it, which a resume may edit.
     FilterPushdown.pushFilters(plan, !isStream);

@@ -16,11 +16,14 @@ import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 
-/** A {@link RangeFilter} for SQL conjuncts. An expression that it cannot analyze may match. */
-public record ConditionFilter(List<Field> columns, List<Expression> conditions)
-    implements RangeFilter {
+/**
+ * A {@link RangeFilter} for SQL conjuncts. It compares bare columns with their bounds, and
+ * evaluates any deterministic condition whose columns are constant. Other conditions may match.
+ */
+public final class ConditionFilter implements RangeFilter {
   private static final Map<BuiltInScalar, BuiltInScalar> MIRRORED_COMPARISONS =
       Map.of(
           BuiltInScalar.EQUAL, BuiltInScalar.EQUAL,
@@ -30,15 +33,63 @@ public record ConditionFilter(List<Field> columns, List<Expression> conditions)
           BuiltInScalar.GREATER, BuiltInScalar.LESS,
           BuiltInScalar.GREATER_OR_EQUAL, BuiltInScalar.LESS_OR_EQUAL);
 
+  private final List<Field> columns;
+  private final List<Expression> conditions;
+  private final Map<Expression, ConstantCondition> constantConditions = new ConcurrentHashMap<>();
+
+  private final boolean evaluatesConstants;
+
+  public ConditionFilter(List<Field> columns, List<Expression> conditions) {
+    this(columns, conditions, true);
+  }
+
+  private ConditionFilter(
+      List<Field> columns, List<Expression> conditions, boolean evaluatesConstants) {
+    this.evaluatesConstants = evaluatesConstants;
+    this.columns = columns;
+    this.conditions = conditions;
+  }
+
+  /** Returns a filter for which only comparisons of bare columns with literals exclude a part. */
+  public ConditionFilter restrictToComparisons() {
+    return new ConditionFilter(columns, conditions, false);
+  }
+
+  public List<Field> columns() {
+    return columns;
+  }
+
+  public List<Expression> conditions() {
+    return conditions;
+  }
+
   @Override
   public boolean canMatch(Function<Field, ValueRange> ranges) {
     return conditions.stream().allMatch(condition -> canBeTrue(condition, ranges));
   }
 
   private boolean canBeTrue(Expression condition, Function<Field, ValueRange> ranges) {
-    if (!condition.hasCall() || !condition.getCall().getClassName().isEmpty()) {
-      return true;
+    return canBeTrueWithinBounds(condition, ranges)
+        && (!evaluatesConstants
+            || isDecidedByBounds(condition)
+            || constantConditions
+                .computeIfAbsent(condition, _ -> new ConstantCondition(condition, columns))
+                .canBeTrue(ranges));
+  }
+
+  /** Returns whether an evaluation of {@code condition} would exclude no further constants. */
+  private boolean isDecidedByBounds(Expression condition) {
+    BuiltInScalar function = BuiltInScalar.getFunction(condition.getCall());
+    List<Expression> arguments = condition.getCall().getArgumentsList();
+    if (function != BuiltInScalar.IN && !MIRRORED_COMPARISONS.containsKey(function)) {
+      return function == BuiltInScalar.AND || function == BuiltInScalar.OR;
     }
+    return arguments.getFirst().hasColumnIndex()
+        && !columns.get(arguments.getFirst().getColumnIndex()).type().isFloatingPoint()
+        && arguments.stream().skip(1).allMatch(Expression::hasLiteral);
+  }
+
+  private boolean canBeTrueWithinBounds(Expression condition, Function<Field, ValueRange> ranges) {
     BuiltInScalar function = BuiltInScalar.getFunction(condition.getCall());
     List<Expression> arguments = condition.getCall().getArgumentsList();
     return switch (function) {

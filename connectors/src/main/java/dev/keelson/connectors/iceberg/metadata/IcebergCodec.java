@@ -204,8 +204,9 @@ final class IcebergCodec implements FileCodec {
     DataFile data = ((IcebergFile) file).data();
     PartitionSpec spec = getSpec(data);
     return new Evaluator(
-            spec.partitionType(), Projections.inclusive(spec).project(convertFilter(filter)))
-        .eval(data.partition());
+                spec.partitionType(), Projections.inclusive(spec).project(convertFilter(filter)))
+            .eval(data.partition())
+        && PartitionPaths.canMatch(getPartitionValues(file), filter);
   }
 
   /** A listed file has no statistics. {@link IcebergSnapshot#forEachMatchingFile} uses them. */

@@ -4,6 +4,7 @@ import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.FixedReservation;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.MemoryReservation;
+import dev.keelson.connectors.file.metadata.PartitionPaths;
 import dev.keelson.connectors.table.format.FileEntry;
 import dev.keelson.connectors.table.format.TableFile;
 import dev.keelson.connectors.table.format.TableMarkers;
@@ -160,7 +161,15 @@ final class IcebergSnapshot implements TableSnapshot {
 
   @Override
   public void forEachMatchingFile(RangeFilter filter, Consumer<TableFile> output) {
-    scanFiles(getMetadata().getCodec().convertFilter(filter), output::accept);
+    IcebergCodec codec = getMetadata().getCodec();
+    scanFiles(
+        codec.convertFilter(filter),
+        file -> {
+          // The library's expressions cannot call Keelson's functions.
+          if (PartitionPaths.canMatch(codec.getPartitionValues(file), filter)) {
+            output.accept(file);
+          }
+        });
   }
 
   void scanFiles(Expression filter, Consumer<IcebergFile> output) {

@@ -13,7 +13,6 @@ import dev.keelson.connectors.table.format.TableSnapshot;
 import dev.keelson.connectors.table.format.TableTarget;
 import dev.keelson.connectors.table.metadata.FingerprintMap;
 import dev.keelson.connectors.table.metadata.LayoutResolver;
-import dev.keelson.formats.RangeFilter;
 import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.ReadSet;
 import dev.keelson.protocol.plan.SinkDefinition.Mode;
@@ -36,7 +35,7 @@ final class ConflictDetector implements AutoCloseable {
   private final TableTarget target;
   private final TableLog log;
   private final List<ReadSet.Scan> scans;
-  private final List<RangeFilter> scanFilters;
+  private final List<ConditionFilter> scanFilters;
   private final LongSummaryStatistics readVersions;
   private final Predicate<TableFile> isReplaced;
   private final CorrectedFiles correctedFiles;
@@ -64,7 +63,7 @@ final class ConflictDetector implements AutoCloseable {
     laterFiles = new FingerprintMap(target.context().createMemoryReservation(), 0);
   }
 
-  static RangeFilter createFilter(ReadSet.Scan scan) {
+  static ConditionFilter createFilter(ReadSet.Scan scan) {
     return new ConditionFilter(
         TypeCodec.decodeFields(scan.getColumnsList()), scan.getConditionsList());
   }

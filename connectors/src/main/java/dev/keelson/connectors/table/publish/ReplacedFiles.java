@@ -70,7 +70,7 @@ final class ReplacedFiles implements AutoCloseable {
     List<RangeFilter> filters =
         target.readSet().getScansList().stream()
             .filter(ReadSet.Scan::getIsFilteredCopy)
-            .map(ConflictDetector::createFilter)
+            .<RangeFilter>map(scan -> ConflictDetector.createFilter(scan).restrictToComparisons())
             .toList();
     if (!replacesPartitions || filters.isEmpty()) {
       return;

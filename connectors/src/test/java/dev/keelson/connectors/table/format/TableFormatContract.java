@@ -19,6 +19,8 @@ import dev.keelson.connectors.table.read.TableFileReader;
 import dev.keelson.formats.RangeFilter;
 import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.connector.DeletionVector;
+import dev.keelson.protocol.plan.Call;
+import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.protocol.plan.TableCommand;
 import dev.keelson.protocol.plan.TableDefinition;
@@ -295,6 +297,13 @@ public abstract class TableFormatContract {
     FileCodec codec = log.getSnapshot().getCodec();
     assertThat(codec.canMatchPartition(files.get(0), createEqualityFilter(0, 6))).isTrue();
     assertThat(codec.canMatchPartition(files.get(0), createEqualityFilter(1, 1))).isFalse();
+
+    RangeFilter negation = createNegatedFilter(TestTables.compareColumn(1, "less", 1));
+    assertThat(codec.canMatchPartition(files.get(0), negation)).isFalse();
+    assertThat(codec.canMatchPartition(files.get(2), negation)).isTrue();
+    List<String> uris = new ArrayList<>();
+    log.getSnapshot().forEachMatchingFile(negation, file -> uris.add(file.getUri()));
+    assertThat(uris).containsExactly(files.get(2).getUri());
   }
 
   @Test
@@ -495,6 +504,19 @@ public abstract class TableFormatContract {
     return new ConditionFilter(
         log.getSnapshot().getSchema().getFields(),
         List.of(TestTables.compareColumn(columnIndex, BuiltInScalar.EQUAL.getPlanName(), value)));
+  }
+
+  /** Returns a filter for {@code NOT COALESCE(condition)}, which only an evaluation can decide. */
+  private RangeFilter createNegatedFilter(Expression condition) {
+    Expression result = condition;
+    for (BuiltInScalar function : List.of(BuiltInScalar.COALESCE, BuiltInScalar.NOT)) {
+      result =
+          condition.toBuilder()
+              .setCall(
+                  Call.newBuilder().setFunctionName(function.getPlanName()).addArguments(result))
+              .build();
+    }
+    return new ConditionFilter(log.getSnapshot().getSchema().getFields(), List.of(result));
   }
 
   private List<String> listMatchingUris(int columnIndex, long value) {
