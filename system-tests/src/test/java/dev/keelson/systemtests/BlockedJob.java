@@ -120,8 +120,12 @@ final class BlockedJob {
 
   /** Unblocks the last stage on one worker, while the other workers cannot take over its tasks. */
   void unblockLastStageOn(String workerId) throws IOException {
+    openBarrierOn(cluster, lateBarrier, workerId);
+  }
+
+  static void openBarrierOn(ProcessCluster cluster, Path barrier, String workerId) throws IOException {
     long pid = cluster.getLocalCluster().getProcess(workerId).findProcess().orElseThrow().pid();
-    Files.writeString(lateBarrier.resolve("open-" + pid), "");
+    Files.writeString(barrier.resolve("open-" + pid), "");
   }
 
   /** Unblocks the last stage, and returns once a rerun of a task of the second stage is blocked. */

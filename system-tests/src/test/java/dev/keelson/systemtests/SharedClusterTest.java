@@ -1,4 +1,6 @@
 package dev.keelson.systemtests;
+import java.nio.file.Path;
+import java.nio.file.Files;
 
 import static dev.keelson.systemtests.harness.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -55,14 +57,44 @@ class SharedClusterTest extends ServiceClusterFixture {
     BlockedJob job = new BlockedJob(cluster, declarations, directory, "off");
     String healthyJobId =
         client.submitJob(SubmitJobRequest.forScript(declarations + HEALTHY_QUERY));
+    waitForQueuedReducers(healthyJobId);
+
+        cluster.destroyNodes(List.of("worker-1"));
+    job.blockRecomputation();
+    assertRerunsAreThrottled(job, healthyJobId);
+  }
+
+  /** P8. Until its only map has run again, the healthy job has no task that could take a slot. */
+  @Test
+  void healthyJobKeepsItsSlotsWhileItRecoversOneMap() throws Exception {
+    BlockedJob job = new BlockedJob(cluster, declarations, directory, "off");
+    Path mapBarrier = Files.createTempDirectory(directory, "map");
+    String healthyJobId =
+        client.submitJob(
+            SubmitJobRequest.forScript(
+                    declarations
+                        + HEALTHY_QUERY.replace("id % 4000", "barrier(id, '" + mapBarrier + "') % 4000"))
+                .withOptions(Map.of("batch.lineage-checkpoint.mode", "off")));
+    waitUntil("the map has started", () -> !BlockedJob.listBlockedWorkerIds(cluster, mapBarrier).isEmpty());
+    String mapWorkerId = BlockedJob.listBlockedWorkerIds(cluster, mapBarrier).getFirst();
+    BlockedJob.openBarrierOn(cluster, mapBarrier, mapWorkerId);
+    waitForQueuedReducers(healthyJobId);
+    
+    cluster.destroyNodes(List.of(mapWorkerId));
+    job.blockRecomputation();
+    BlockedJob.openBarrier(mapBarrier);
+    assertRerunsAreThrottled(job, healthyJobId);
+  }
+
+  private void waitForQueuedReducers(String jobId) throws InterruptedException {
     waitUntil(
         "the healthy job has queued reducers",
         () ->
-            client.getJob(healthyJobId).stages().stream()
+            client.getJob(jobId).stages().stream()
                 .anyMatch(stage -> stage.taskCount() == 2000 && stage.runningTaskCount() > 0));
+  }
 
-    cluster.destroyNodes(List.of("worker-1"));
-    job.blockRecomputation();
+  private void assertRerunsAreThrottled(BlockedJob job, String healthyJobId) throws Exception {
     long finishedCount = client.getJob(healthyJobId).tasks().finishedTaskCount();
     waitUntil(
         "the healthy job has finished 300 more tasks",

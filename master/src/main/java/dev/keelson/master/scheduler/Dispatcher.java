@@ -22,11 +22,6 @@ import org.jspecify.annotations.Nullable;
  * waits for the leader; a worker that runs dry takes over tasks that are still queued elsewhere.
  */
 final class Dispatcher {
-  // The share of all slots that reruns and backups may use while another job has waiting tasks.
-  private static final double RECOVERY_SLOT_SHARE = 0.25;
-
-  // A stage of at most this estimated cost does not wait behind other tasks.
-  private static final double TINY_STAGE_SECONDS = 0.1;
   private static final double MAX_QUEUED_SECONDS = 4;
 
   /**
@@ -56,14 +51,14 @@ final class Dispatcher {
   // The state of one call of dispatchTasks.
   private final List<ScheduledJob> readyJobs = new ArrayList<>();
   private final Map<TaskQueue, Double> queueDepths = new HashMap<>();
-  // The jobs with first runs in the workers' queues; null until it is needed.
-  private @Nullable Set<ScheduledJob> queuedJobs;
+  private RecoveryBudget recoveryBudget;
   private SharePolicy sharePolicy = new SharePolicy(List.of(), 0);
   private long nowMillis;
 
   Dispatcher(WorkerPool workers, AttemptTracker attempts) {
     this.workers = workers;
     this.attempts = attempts;
+ recoveryBudget = new RecoveryBudget(List.of(), workers, attempts);
     isolator =
         new TaskIsolator(
             workers,
@@ -75,7 +70,7 @@ final class Dispatcher {
     this.nowMillis = nowMillis;
     readyJobs.clear();
     queueDepths.clear();
-    queuedJobs = jobs.size() > 1 ? null : Set.of();
+    recoveryBudget = new RecoveryBudget(jobs, workers, attempts);
     sharePolicy = new SharePolicy(jobs, workers.getSlotCount());
     if (jobs.stream().anyMatch(SharePolicy::hasLimit)) {
       workers.getWorkers().stream()
@@ -113,28 +108,8 @@ final class Dispatcher {
 
   /** Returns whether reruns of {@code job} wait for the recovery budget. */
   boolean isRecoveryThrottled(ScheduledJob job) {
-    if (attempts.getRecoveryAttemptCount()
-        < Math.max(1, RECOVERY_SLOT_SHARE * workers.getSlotCount())) {
-      return false;
-    }
-    for (ScheduledJob other : readyJobs) {
-      if (!other.equals(job) && other.readyTasks.hasFirstRuns()) {
-        return true;
-      }
-    }
-    if (queuedJobs == null) {
-      queuedJobs = findQueuedJobs();
-    }
-    return queuedJobs.stream().anyMatch(other -> !other.equals(job));
-  }
-
-  private Set<ScheduledJob> findQueuedJobs() {
-    return workers.getUsableWorkers().stream()
-        .flatMap(worker -> worker.slotAttempts.stream().skip(worker.getSlotCount()))
-        .filter(attempt -> attempt.reason == AttemptReason.FIRST_RUN && !isTiny(attempt.task.stage))
-        .map(attempt -> attempt.task.stage.job)
-        .collect(Collectors.toSet());
-  }
+return recoveryBudget.isThrottled(job);
+}
 
   /** Moves attempts that wait in a long queue to workers with idle slots. */
   void rebalanceQueues(NetworkCosts costs, long nowMillis) {
@@ -338,8 +313,7 @@ final class Dispatcher {
   }
 
   private boolean isTiny(ScheduledStage stage) {
-    return stage.tasks.length <= workers.getSlotCount()
-        && stage.definition.getEstimatedCost() <= TINY_STAGE_SECONDS;
+    return stage.isTiny(workers.getSlotCount());
   }
 
   private boolean tryAssignTask(

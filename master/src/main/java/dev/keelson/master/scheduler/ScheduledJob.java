@@ -59,6 +59,8 @@ final class ScheduledJob {
   // Whether an earlier leader may have run its tasks.
   boolean isInherited;
   int slotAttemptCount;
+  // How many of them are not first runs.
+  int recoveryAttemptCount;
   int blockedAttemptCount;
   long lastAssignmentMillis = Long.MIN_VALUE;
   int lostAttemptCount;

@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The scheduler's state of one generation of a stage. */
 final class ScheduledStage {
+  private static final double TINY_STAGE_SECONDS = 0.1;
+
   final ScheduledJob job;
   final Stage definition;
   final int id;
@@ -148,6 +150,11 @@ final class ScheduledStage {
   /** Returns whether a later plan step has restarted the job. */
   boolean isDiscarded() {
     return id < job.firstValidStageId;
+  }
+
+  /** Returns whether the stage is too cheap to wait behind other tasks. */
+  boolean isTiny(int slotCount) {
+    return tasks.length <= slotCount && definition.getEstimatedCost() <= TINY_STAGE_SECONDS;
   }
 
   boolean hasExchanges() {
