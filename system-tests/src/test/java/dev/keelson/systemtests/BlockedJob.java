@@ -123,7 +123,8 @@ final class BlockedJob {
     openBarrierOn(cluster, lateBarrier, workerId);
   }
 
-  static void openBarrierOn(ProcessCluster cluster, Path barrier, String workerId) throws IOException {
+  static void openBarrierOn(ProcessCluster cluster, Path barrier, String workerId)
+      throws IOException {
     long pid = cluster.getLocalCluster().getProcess(workerId).findProcess().orElseThrow().pid();
     Files.writeString(barrier.resolve("open-" + pid), "");
   }

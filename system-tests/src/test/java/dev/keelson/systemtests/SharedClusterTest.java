@@ -1,6 +1,4 @@
 package dev.keelson.systemtests;
-import java.nio.file.Path;
-import java.nio.file.Files;
 
 import static dev.keelson.systemtests.harness.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -8,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keelson.api.client.JobState;
 import dev.keelson.api.client.SubmitJobRequest;
 import dev.keelson.systemtests.harness.ProxyNetwork;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -59,7 +59,7 @@ class SharedClusterTest extends ServiceClusterFixture {
         client.submitJob(SubmitJobRequest.forScript(declarations + HEALTHY_QUERY));
     waitForQueuedReducers(healthyJobId);
 
-        cluster.destroyNodes(List.of("worker-1"));
+    cluster.destroyNodes(List.of("worker-1"));
     job.blockRecomputation();
     assertRerunsAreThrottled(job, healthyJobId);
   }
@@ -73,13 +73,16 @@ class SharedClusterTest extends ServiceClusterFixture {
         client.submitJob(
             SubmitJobRequest.forScript(
                     declarations
-                        + HEALTHY_QUERY.replace("id % 4000", "barrier(id, '" + mapBarrier + "') % 4000"))
+                        + HEALTHY_QUERY.replace(
+                            "id % 4000", "barrier(id, '" + mapBarrier + "') % 4000"))
                 .withOptions(Map.of("batch.lineage-checkpoint.mode", "off")));
-    waitUntil("the map has started", () -> !BlockedJob.listBlockedWorkerIds(cluster, mapBarrier).isEmpty());
+    waitUntil(
+        "the map has started",
+        () -> !BlockedJob.listBlockedWorkerIds(cluster, mapBarrier).isEmpty());
     String mapWorkerId = BlockedJob.listBlockedWorkerIds(cluster, mapBarrier).getFirst();
     BlockedJob.openBarrierOn(cluster, mapBarrier, mapWorkerId);
     waitForQueuedReducers(healthyJobId);
-    
+
     cluster.destroyNodes(List.of(mapWorkerId));
     job.blockRecomputation();
     BlockedJob.openBarrier(mapBarrier);

@@ -118,8 +118,7 @@ public final class WorkerNode implements AutoCloseable {
             services.workers().getFetchDelays(),
             services.eventLoop());
     drain = new ShutdownDrain(session, services.eventLoop());
-    healthProber =
-        addResource(new HealthProber(services.dataTransport(), services.temporaryDirectory()));
+
     copyRuntime =
         addResource(
             new TableCopyRuntime(
@@ -143,6 +142,12 @@ public final class WorkerNode implements AutoCloseable {
                 report ->
                     session.sendMessage(
                         WorkerMessage.newBuilder().setBatchReport(report).build())));
+    healthProber =
+        addResource(
+            new HealthProber(
+                services.dataTransport(),
+                services.temporaryDirectory(),
+                batchRuntime::getTransferredBytes));
     publishRuntime =
         addResource(
             new PublishRuntime(

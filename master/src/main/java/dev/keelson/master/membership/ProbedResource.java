@@ -1,5 +1,6 @@
 package dev.keelson.master.membership;
 
+import com.google.common.math.Quantiles;
 import dev.keelson.protocol.control.HealthReport;
 import java.util.Arrays;
 import java.util.List;
@@ -18,6 +19,9 @@ enum ProbedResource {
   // A worker has recovered only well above the rate that excludes it, so that it does not
   // alternate.
   private static final double RECOVERY_MARGIN = 1.5;
+
+  // The cost on one side of a tunnelled network. See journal/gray-failures.md.
+  private static final double MAX_CPU_SECONDS_PER_SHUFFLE_BYTE = 10e-9;
 
   private final String label;
 
@@ -82,6 +86,29 @@ enum ProbedResource {
         .setDiskBytesPerSecond(ioFactor * report.getDiskBytesPerSecond())
         .setNetworkBytesPerSecond(ioFactor * report.getNetworkBytesPerSecond())
         .build();
+  }
+
+  /**
+   * Returns {@code report} with the rates that the machine may have without the shuffle traffic
+   * that it has beyond that of its peers.
+   */
+  static HealthReport discountShuffle(HealthReport report, List<HealthReport> peerReports) {
+    double excessRate =
+        report.getShuffleBytesPerCoreSecond()
+            - Quantiles.median()
+                .compute(
+                    peerReports.stream().map(HealthReport::getShuffleBytesPerCoreSecond).toList());
+    HealthReport.Builder result = report.toBuilder();
+    if (excessRate > 0 && report.getCpuBytesPerSecond() > 0) {
+      result.setCpuBytesPerSecond(
+          report.getCpuBytesPerSecond()
+              + excessRate * MAX_CPU_SECONDS_PER_SHUFFLE_BYTE * CPU.getPeerRate(peerReports));
+    }
+    if (excessRate > 0 && report.getNetworkBytesPerSecond() > 0) {
+      result.setNetworkBytesPerSecond(
+          report.getNetworkBytesPerSecond() + excessRate / SlowWorkerDetector.PEER_COUNT);
+    }
+    return result.build();
   }
 
   /** Returns the rate at which the worker of {@code report} can read and send its outputs. */

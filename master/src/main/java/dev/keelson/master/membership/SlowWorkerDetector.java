@@ -28,7 +28,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A worker's own threads, such as the JIT compilers of a new process, can delay its probes too.
  * If they can explain the measured rates, the exclusion is <em>deferred</em>: it happens only if
- * all probes of the next {@link #MAX_DEFERRAL_MILLIS} are slow.
+ * all probes of the next {@link #MAX_DEFERRAL_MILLIS} are slow. Shuffle traffic is useful work, so
+ * a worker that it explains is never excluded.
  *
  * <p>Invariant: one round runs at a time, and each false alarm raises the delay that the next
  * candidate needs, until false alarms are rare. Overload therefore causes few probes, and no
@@ -281,6 +282,10 @@ public final class SlowWorkerDetector {
     HealthReport report = finished.reports().get(workerId);
     List<HealthReport> peerReports = finished.listPeerReports(workerId);
     boolean isSlow = isSlow(workerId);
+    // The copies of an excluded worker's outputs must not readmit it.
+    if (report != null && !isSlow && !peerReports.isEmpty()) {
+      report = ProbedResource.discountShuffle(report, peerReports);
+    }
     Optional<String> reason =
         report == null ? Optional.empty() : ProbedResource.findSlowness(report, peerReports);
 

@@ -181,7 +181,10 @@ final class AttemptTracker {
     if (needsSlot ? slotAttempts.add(attempt) : slotAttempts.remove(attempt)) {
       int change = needsSlot ? 1 : -1;
       attempt.task.stage.job.slotAttemptCount += change;
-      if (attempt.reason != AttemptReason.FIRST_RUN) { recoveryAttemptCount += change; attempt.task.stage.job.recoveryAttemptCount += change; }
+      if (attempt.reason != AttemptReason.FIRST_RUN) {
+        recoveryAttemptCount += change;
+        attempt.task.stage.job.recoveryAttemptCount += change;
+      }
       attempt.worker.recoveryAttemptCount += attempt.reason == AttemptReason.RECOVERY ? change : 0;
       workers.recordLoadChange(attempt.worker);
     }

@@ -11,9 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.PriorityQueue;
-import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,7 +56,7 @@ final class Dispatcher {
   Dispatcher(WorkerPool workers, AttemptTracker attempts) {
     this.workers = workers;
     this.attempts = attempts;
- recoveryBudget = new RecoveryBudget(List.of(), workers, attempts);
+    recoveryBudget = new RecoveryBudget(List.of(), workers, attempts);
     isolator =
         new TaskIsolator(
             workers,
@@ -108,8 +106,8 @@ final class Dispatcher {
 
   /** Returns whether reruns of {@code job} wait for the recovery budget. */
   boolean isRecoveryThrottled(ScheduledJob job) {
-return recoveryBudget.isThrottled(job);
-}
+    return recoveryBudget.isThrottled(job);
+  }
 
   /** Moves attempts that wait in a long queue to workers with idle slots. */
   void rebalanceQueues(NetworkCosts costs, long nowMillis) {

@@ -42,7 +42,8 @@ final class RecoveryBudget {
         return true;
       }
     }
-    return job.recoveryAttemptCount >= getMaxAttemptCount() && hasSmallerRecoveryByJob.computeIfAbsent(job, this::hasSmallerRecovery);
+    return job.recoveryAttemptCount >= getMaxAttemptCount()
+        && hasSmallerRecoveryByJob.computeIfAbsent(job, this::hasSmallerRecovery);
   }
 
   private double getMaxAttemptCount() {
@@ -55,8 +56,8 @@ final class RecoveryBudget {
 
   /**
    * Returns whether the first runs of another job wait only for a few reruns. The loss that starts
-   * a recovery also stalls such a job, and it needs its slots again before the reruns of {@code job}
-   * would return them. The comparison is strict, so two jobs never throttle each other.
+   * a recovery also stalls such a job, and it needs its slots again before the reruns of {@code
+   * job} would return them. The comparison is strict, so two jobs never throttle each other.
    */
   private boolean hasSmallerRecovery(ScheduledJob job) {
     double rerunLimit = Math.min(countReruns(job) - 1, getMaxAttemptCount());

@@ -67,16 +67,22 @@ class RecoveryBudgetSimulationTest {
     SimulatedCluster cluster = new SimulatedCluster(11, 10, 1, 1);
     JobShape shape = new JobShape();
     int maps = shape.addStage(300, 30_000, 1_000);
-    shape.addStage(4, 100, 0, JobShape.shuffle(maps), JobShape.shuffle(shape.addStage(1, 5_000_000, 1_000)));
+    shape.addStage(
+        4, 100, 0, JobShape.shuffle(maps), JobShape.shuffle(shape.addStage(1, 5_000_000, 1_000)));
     SimulatedJob job = cluster.submitJob(shape, Map.of("batch.lineage-checkpoint.mode", "off"));
     cluster.waitUntil(() -> job.finishedRunCounts.size() == 300);
     JobShape otherShape = new JobShape();
     otherShape.addStage(10_000, 30, 0, JobShape.shuffle(otherShape.addStage(1, 2_000, 1_000)));
     SimulatedJob otherJob = cluster.submitJob(otherShape);
     cluster.waitUntil(() -> !otherJob.finishedRunCounts.isEmpty());
-    SimulatedHost mapHost = cluster.hosts.stream()
-        .filter(host -> host.outputs.keySet().stream().anyMatch(key -> key.getJobId().equals(otherJob.id)))
-        .findFirst().orElseThrow();
+    SimulatedHost mapHost =
+        cluster.hosts.stream()
+            .filter(
+                host ->
+                    host.outputs.keySet().stream()
+                        .anyMatch(key -> key.getJobId().equals(otherJob.id)))
+            .findFirst()
+            .orElseThrow();
     mapHost.blockedReaders.addAll(cluster.hosts);
     cluster.advanceTime(200);
     Set<Integer> rerunIndexes = collectAssignedIndexes(cluster, job, maps);

@@ -49,6 +49,8 @@ final class SimulatedHost {
   double ownThreadsPerCore = 1;
   // The share of the cores that interrupts or another cgroup take, whatever the worker runs.
   double fixedForeignCpuShare;
+  // What its probes report as the traffic of shuffles.
+  double shuffleBytesPerSecond;
   double networkBytesPerMilli = NETWORK_BYTES_PER_MILLI;
   private long networkIdleMillis;
   boolean failsEveryTask;

@@ -220,6 +220,7 @@ final class SimulatedWorker extends SimulatedProcess {
         HealthReport.newBuilder()
             .setRoundId(probe.getRoundId())
             .setOwnThreadsPerCore(host.ownThreadsPerCore)
+            .setShuffleBytesPerCoreSecond(host.shuffleBytesPerSecond)
             .setCpuBytesPerSecond(
                 50e6
                     / host.cpuSlowdownFactor

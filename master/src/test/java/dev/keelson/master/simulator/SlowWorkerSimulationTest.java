@@ -131,6 +131,21 @@ class SlowWorkerSimulationTest {
     assertThat(cluster.leader.listExcludedWorkerIds()).containsExactly(slowHost.workerId);
   }
 
+  /** The shares are those of a worker that sent 90 MB/s through a tunnel at the end of a stage. */
+  @ParameterizedTest
+  @CsvSource({"0, 0", "90e6, 1"})
+  void excludesABusySourceOnlyIfItsPeersHaveAsMuchTraffic(
+      double peerBytesPerSecond, int excludedCount) {
+    cluster.hosts.forEach(host -> host.shuffleBytesPerSecond = peerBytesPerSecond);
+    startWarmUp("CPU");
+    slowHost.fixedForeignCpuShare = 0.65;
+    slowHost.shuffleBytesPerSecond = 90e6;
+
+    cluster.advanceTime(20_000);
+
+    assertThat(cluster.leader.listExcludedWorkerIds()).hasSize(excludedCount);
+  }
+
   private void startWarmUp(String resource) {
     for (SimulatedHost host : cluster.hosts) {
       switch (resource) {

@@ -173,6 +173,11 @@ public final class BatchRuntime implements AutoCloseable {
     return !attempts.isEmpty() || outputs.getStoredBytes() > 0;
   }
 
+  /** Returns the shuffle bytes that the worker has sent and received. Thread-safe. */
+  public long getTransferredBytes() {
+    return server.getServedBytes() + fetcher.getFetchedBytes();
+  }
+
   public void addMetrics(MetricsPage page) {
     page.addGauge("keelson_worker_attempts", "Unfinished batch attempts", attempts.size());
     page.addGauge(

@@ -33,18 +33,24 @@ final class CpuProbe {
    *
    * @param threadShare the share of a core that each thread of the probe got
    * @param processCoreCount the cores that the whole process used meanwhile
+   * @param stolenShare the share of the cores' time that the hypervisor took
    */
-  record Sample(double bytesPerCpuSecond, double threadShare, double processCoreCount) {
+  record Sample(
+      double bytesPerCpuSecond, double threadShare, double processCoreCount, double stolenShare) {
     /**
      * Returns the share of a core that each of {@code threadCount} threads would get alone. All
      * runnable threads get {@code threadShare}, so the cores that this process did not use show how
-     * many threads of other processes compete.
+     * many threads of other processes compete. Stolen time does not shrink with the threads, so it
+     * is no such thread.
      */
     double getAvailableShare(int threadCount, int coreCount) {
+      double usableShare = Math.max(threadShare, 1 - stolenShare);
       double foreignThreadCount =
-          Math.max(0, coreCount - Math.max(processCoreCount, threadCount * threadShare))
+          Math.max(
+                  0,
+                  usableShare * coreCount - Math.max(processCoreCount, threadCount * threadShare))
               / threadShare;
-      return Math.min(1, coreCount / (foreignThreadCount + threadCount));
+      return usableShare * Math.min(1, coreCount / (foreignThreadCount + threadCount));
     }
 
     /** Returns the process's runnable threads per core, without the probe's {@code threadCount}. */
@@ -54,7 +60,7 @@ final class CpuProbe {
   }
 
   /** The fields of a {@code HealthReport} that this probe measures. */
-  record Result(double bytesPerSecond, double ownThreadsPerCore) {}
+  record Result(double bytesPerSecond, double ownThreadsPerCore, int coreCount) {}
 
   private final Executor executor;
 
@@ -64,17 +70,20 @@ final class CpuProbe {
 
   /** Blocks for the measurement. */
   Result measureCpu(Duration duration) {
-    int coreCount = countCores();
+    BigInteger allowedCores = readAllowedCores();
+    int coreCount = countCores(allowedCores);
     int threadCount = Math.min(coreCount, Runtime.getRuntime().availableProcessors());
-    Sample sample = takeSample(threadCount, duration.toNanos());
+    Sample sample = takeSample(threadCount, allowedCores, duration.toNanos());
     return new Result(
         sample.bytesPerCpuSecond() * sample.getAvailableShare(threadCount, coreCount),
-        sample.getOwnThreadsPerCore(threadCount, coreCount));
+        sample.getOwnThreadsPerCore(threadCount, coreCount),
+        coreCount);
   }
 
-  private Sample takeSample(int threadCount, long durationNanos) {
+  private Sample takeSample(int threadCount, BigInteger allowedCores, long durationNanos) {
     LongAdder byteCount = new LongAdder();
     LongAdder cpuNanos = new LongAdder();
+    CpuTicks startTicks = CpuTicks.readTicks(allowedCores);
     long startPauseNanos = getCollectionNanos();
     long startProcessNanos = getProcessCpuNanos();
     long startNanos = System.nanoTime();
@@ -94,7 +103,8 @@ final class CpuProbe {
     return new Sample(
         1e9 * byteCount.sum() / threadCount / threadNanos,
         threadNanos / runnableNanos,
-        (getProcessCpuNanos() - startProcessNanos) / wallNanos);
+        (getProcessCpuNanos() - startProcessNanos) / wallNanos,
+        CpuTicks.readTicks(allowedCores).getStolenShareSince(startTicks));
   }
 
   /** The work is native code, so its speed does not depend on what the JIT has compiled. */
@@ -136,21 +146,24 @@ final class CpuProbe {
    * Returns the cores that the process may use. The JVM reports at most the worker's slots, so the
    * launcher passes the container's limit in a property. The affinity can change at any time.
    */
-  private static int countCores() {
+  private static int countCores(BigInteger allowedCores) {
     int coreCount =
         Integer.getInteger(
             HealthProber.CORE_COUNT_PROPERTY, Runtime.getRuntime().availableProcessors());
+    return allowedCores.signum() == 0 ? coreCount : Math.min(coreCount, allowedCores.bitCount());
+  }
+
+  /** Returns the affinity mask of the process, or 0 outside Linux. */
+  private static BigInteger readAllowedCores() {
     try (Stream<String> lines = Files.lines(Path.of("/proc/self/status"))) {
       return lines
           .filter(line -> line.startsWith(ALLOWED_CPUS_PREFIX))
-          .mapToInt(
-              line ->
-                  new BigInteger(
-                          line.substring(ALLOWED_CPUS_PREFIX.length()).strip().replace(",", ""), 16)
-                      .bitCount())
-          .reduce(coreCount, Math::min);
+          .map(line -> line.substring(ALLOWED_CPUS_PREFIX.length()).strip().replace(",", ""))
+          .map(mask -> new BigInteger(mask, 16))
+          .findFirst()
+          .orElse(BigInteger.ZERO);
     } catch (IOException _) {
-      return coreCount;
+      return BigInteger.ZERO;
     }
   }
 }

@@ -15,6 +15,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,8 +31,12 @@ public final class HealthProber implements AutoCloseable {
   private final AtomicBoolean isProbing = new AtomicBoolean();
   private final Transport transport;
   private final DiskProbe diskProbe;
+  private final LongSupplier shuffleByteCounter;
 
-  public HealthProber(Transport transport, Path temporaryDirectory) {
+  /** {@code shuffleByteCounter} returns the shuffle bytes that the worker has sent and received. */
+  public HealthProber(
+      Transport transport, Path temporaryDirectory, LongSupplier shuffleByteCounter) {
+    this.shuffleByteCounter = shuffleByteCounter;
     this.transport = transport;
     this.diskProbe = new DiskProbe(temporaryDirectory, executor);
   }
@@ -60,6 +65,8 @@ public final class HealthProber implements AutoCloseable {
   }
 
   private HealthReport measureResources(HealthProbe probe) {
+    long startBytes = shuffleByteCounter.getAsLong();
+    long startNanos = System.nanoTime();
 
     List<CompletableFuture<Double>> pendingRates =
         probe.getPeerAddressesList().stream()
@@ -72,17 +79,21 @@ public final class HealthProber implements AutoCloseable {
     double diskRate = pendingDiskRate.join();
     double networkRate =
         selectNetworkRate(pendingRates.stream().mapToDouble(CompletableFuture::join).toArray());
+    double shuffleRate =
+        1e9 * (shuffleByteCounter.getAsLong() - startBytes) / (System.nanoTime() - startNanos);
     logger.info(
-        "Health probe {}: CPU {} kB/s, disk {} kB/s, network {} kB/s, {} own threads per core",
+        "Health probe {}: CPU {} kB/s, disk {} kB/s, network {} kB/s, shuffle {} kB/s, {} own threads per core",
         probe.getRoundId(),
         Math.round(cpuResult.bytesPerSecond() / 1e3),
         Math.round(diskRate / 1e3),
         Math.round(networkRate / 1e3),
+        Math.round(shuffleRate / 1e3),
         Math.round(10 * cpuResult.ownThreadsPerCore()) / 10.0);
     return HealthReport.newBuilder()
         .setRoundId(probe.getRoundId())
         .setCpuBytesPerSecond(cpuResult.bytesPerSecond())
         .setOwnThreadsPerCore(cpuResult.ownThreadsPerCore())
+        .setShuffleBytesPerCoreSecond(shuffleRate / cpuResult.coreCount())
         .setDiskBytesPerSecond(diskRate)
         .setNetworkBytesPerSecond(networkRate)
         .build();

@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -44,7 +45,7 @@ public final class ShuffleFetcher {
   private final Map<StageKey, SourceList> sourcesByStage = new HashMap<>();
   private final Set<ExchangeInput> incompleteInputs = new LinkedHashSet<>();
   private long inputCount;
-  private long fetchedBytes;
+  private final LongAdder fetchedBytes = new LongAdder();
 
   /** Creates a fetcher that runs {@code stateListener} whenever an input's status may differ. */
   public ShuffleFetcher(
@@ -102,7 +103,7 @@ public final class ShuffleFetcher {
 
   /** Returns the bytes received from other workers. */
   public long getFetchedBytes() {
-    return fetchedBytes;
+    return fetchedBytes.sum();
   }
 
   /** Replaces the workers that hold outputs of a stage, and makes waiting inputs ask again. */
@@ -512,7 +513,7 @@ public final class ShuffleFetcher {
       }
       if (answer != null) {
         input.plan.recordAnswer();
-        fetchedBytes += answer.getByteCount();
+        fetchedBytes.add(answer.getByteCount());
         addAnswer(input, answer, listAnsweringSources(peer, read));
       } else {
         input.plan.recordMissingAnswer(peer.getWorker().getWorkerId());

@@ -9,12 +9,15 @@ import dev.keelson.protocol.transport.ClusterCredentials;
 import dev.keelson.protocol.transport.ConnectionKind;
 import dev.keelson.protocol.transport.NodeAddress;
 import dev.keelson.protocol.transport.Transport;
+import java.math.BigInteger;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -31,7 +34,7 @@ class HealthProberTest {
     for (int taskThreadCount = 0; taskThreadCount < 50; taskThreadCount++) {
       int ownThreadCount = probeThreadCount + taskThreadCount;
       double threadShare = Math.min(1, (double) coreCount / (ownThreadCount + foreignThreadCount));
-      CpuProbe.Sample sample = new CpuProbe.Sample(1, threadShare, ownThreadCount * threadShare);
+      CpuProbe.Sample sample = new CpuProbe.Sample(1, threadShare, ownThreadCount * threadShare, 0);
 
       assertThat(sample.getOwnThreadsPerCore(probeThreadCount, coreCount))
           .isCloseTo((double) taskThreadCount / coreCount, within(1e-9));
@@ -43,11 +46,34 @@ class HealthProberTest {
   }
 
   @Test
+  void countsStolenTimeOnceWhateverTheWorkersOwnLoad() {
+    for (int ownThreadCount = 1; ownThreadCount < 50; ownThreadCount++) {
+      CpuProbe.Sample sample = new CpuProbe.Sample(1, 0.5 / ownThreadCount, 0.5, 0.5);
+
+      assertThat(sample.getAvailableShare(1, 1)).isCloseTo(0.5, within(1e-9));
+    }
+  }
+
+  @Test
+  void sumsTheTicksOfTheAllowedCores() {
+    List<String> lines =
+        List.of(
+            "cpu  9 9 9 9 9 9 9 9 9 9",
+            "cpu0 1 0 1 1 0 0 0 7 0 0",
+            "cpu1 10 0 20 30 0 0 0 40 5 5",
+            "ctxt 12");
+
+    assertThat(CpuTicks.parseTicks(lines, BigInteger.TWO)).isEqualTo(new CpuTicks(100, 40));
+  }
+
+  @Test
   void measuresTheNetworkDespiteARefusingPeerAndReportsAnUnwritableDiskAsUnmeasured()
       throws Exception {
+    AtomicLong byteCount = new AtomicLong();
     try (Transport transport =
             new Transport(new ClusterCredentials("cluster", "token"), "worker", "test", 1);
-        HealthProber prober = new HealthProber(transport, directory.resolve("missing"))) {
+        HealthProber prober =
+            new HealthProber(transport, directory.resolve("missing"), byteCount::incrementAndGet)) {
       int echoPort =
           transport
               .listen(
@@ -70,6 +96,7 @@ class HealthProberTest {
       assertThat(report.getCpuBytesPerSecond()).isPositive();
       assertThat(report.getNetworkBytesPerSecond()).isPositive();
       assertThat(report.getDiskBytesPerSecond()).isZero();
+      assertThat(report.getShuffleBytesPerCoreSecond()).isPositive();
     }
   }
 
