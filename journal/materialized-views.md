@@ -24,7 +24,7 @@ A fill first ends the job that maintains the former table. Letting that job run 
 
 A fill of 1 million groups from 10 million rows took 37 s on 4 cores of a loaded machine. Its partial checkpoints seemed to be the cause, since each emits all changed groups. Deferring them while the sources read gave 33 s, within the noise, and was not kept. The profile has 27% in the stream aggregate, 19% in holding, numbering and writing the changes, and 17% in the publisher, which is one thread. A fill therefore costs much more than the batch query.
 
-## Why a large fill is slow
+## Why a large fill was slow
 
 In a fill of 10 million groups from 100 million rows at f4cbeb1c, the job stayed at its initial 4 tasks on 24 slots. It read 4.2 million rows per checkpoint of 5 s, its state reached 4 GiB, and the run was ended after 120 s, at 99 million rows.
 With uniform keys nearly every row changes another group, so the aggregate emits a deletion and an insertion per row. At each partial checkpoint, `HoldOperator` looks up and rewrites all of them in a store that exceeds memory.
@@ -35,4 +35,4 @@ With uniform keys nearly every row changes another group, so the aggregate emits
 | The aggregate, the writing of state files and the rest | 45 | 46 |
 | The publisher, which is one thread | 5.6 | 0.8 |
 
-f4cbeb1c stores no changes that cancel each other, and its publisher does not index the keys for an empty table. Not built: a fill that starts with more tasks, and held changes in an append-only log, which would need no lookups.
+f4cbeb1c stores no changes that cancel each other, and its publisher does not index the keys for an empty table. A fill is now a [backfill](backfills.md), which has no partial checkpoints.

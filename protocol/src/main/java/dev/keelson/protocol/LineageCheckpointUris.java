@@ -7,8 +7,18 @@ public final class LineageCheckpointUris {
   private LineageCheckpointUris() {}
 
   public static String getDirectory(String jobDirectory, StageKey stage) {
-    return "%s/lineage/stage-%d-%d"
-        .formatted(jobDirectory, stage.getStageId(), stage.getGeneration());
+    return "%s/stage-%d-%d"
+        .formatted(
+            getPlanDirectory(jobDirectory, stage.getPlanningEpoch()),
+            stage.getStageId(),
+            stage.getGeneration());
+  }
+
+  /**
+   * Returns the directory for the stages with {@code planningEpoch}, such as those of one backfill.
+   */
+  public static String getPlanDirectory(String jobDirectory, long planningEpoch) {
+    return jobDirectory + "/lineage" + (planningEpoch == 0 ? "" : "-" + planningEpoch);
   }
 
   /** Returns the object of the upload attempt with {@code epoch} and {@code sequenceNumber}. */

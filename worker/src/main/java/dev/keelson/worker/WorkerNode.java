@@ -1,10 +1,12 @@
 package dev.keelson.worker;
 
+import com.google.common.collect.Sets;
 import dev.keelson.columnar.StallMonitor;
 import dev.keelson.execution.memory.MemoryManager;
 import dev.keelson.formats.io.BufferPool;
 import dev.keelson.protocol.control.DirectoryUpdate;
 import dev.keelson.protocol.control.HealthReport;
+import dev.keelson.protocol.control.JobRetention;
 import dev.keelson.protocol.control.MasterMessage;
 import dev.keelson.protocol.control.Registration;
 import dev.keelson.protocol.control.WorkerDescriptor;
@@ -384,8 +386,7 @@ public final class WorkerNode implements AutoCloseable {
         case IS_DRAINED -> drain.markDrained();
         case HEALTH_PROBE ->
             healthProber.startProbe(message.getHealthProbe(), this::sendHealthReport);
-        case JOB_RETENTION ->
-            removeJobs(Set.copyOf(message.getJobRetention().getEndedJobIdsList()));
+        case JOB_RETENTION -> removeJobs(message.getJobRetention());
         default -> logger.debug("Ignoring a message of kind {}", message.getKindCase());
       }
     }
@@ -409,8 +410,10 @@ public final class WorkerNode implements AutoCloseable {
       }
     }
 
-    private void removeJobs(Set<String> jobIds) {
-      batchRuntime.removeJobs(jobIds);
+    private void removeJobs(JobRetention retention) {
+      Set<String> jobIds = Set.copyOf(retention.getEndedJobIdsList());
+      batchRuntime.removeJobs(
+          Sets.union(jobIds, Set.copyOf(retention.getEndedBackfillJobIdsList())));
       jobIds.forEach(streamRuntime::removeJob);
       jobIds.forEach(services.classLoaders()::removeJob);
     }

@@ -26,6 +26,7 @@ import dev.keelson.execution.stream.state.StateKeys;
 import dev.keelson.protocol.plan.IncrementalNode;
 import dev.keelson.protocol.plan.TimeBound;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
@@ -199,6 +200,17 @@ final class IncrementalOperator implements Operator {
     }
   }
 
+  /** Applies the buffered changes, before a change of other keys. */
+  void applyPendingChanges() {
+    List<Input> order = inputs.reversed();
+    if (inputs.stream().allMatch(input -> input.definition.getIsLinear())) {
+      // The later input reads what the earlier one has stored.
+      order =
+          order.stream().sorted(Comparator.comparingInt(input -> input.pendingRowCount)).toList();
+    }
+    order.stream().filter(input -> input.pendingRowCount > 0).forEach(this::applyChanges);
+  }
+
   @Override
   public void flushOutput() {
     if (isBarrierPartial.getAsBoolean() && (defersErrorsInVersion || heldChanges != null)) {
@@ -332,10 +344,14 @@ final class IncrementalOperator implements Operator {
     input.pendingBytes = 0;
     if (input.definition.getIsChanging()) {
       try (SpillScope scope = new SpillScope(context)) {
-        ChangeBuffer changes = new ChangeBuffer(input.stored.getTypes(), scope);
-        insertions.forEach(changes::addChanges);
-        insertions = changes.getRows(Changes.INSERTION).collectBatches();
-        deletions = changes.getRows(Changes.DELETION).collectBatches();
+        if (insertions.stream().anyMatch(Changes::hasDeletions)) {
+          ChangeBuffer changes = new ChangeBuffer(input.stored.getTypes(), scope);
+          insertions.forEach(changes::addChanges);
+          insertions = changes.getRows(Changes.INSERTION).collectBatches();
+          deletions = changes.getRows(Changes.DELETION).collectBatches();
+        } else {
+          insertions = insertions.stream().map(Changes::removeWeights).toList();
+        }
         if (overflow != null) {
           OverflowRows.Change change = overflow.prepareChange(insertions, deletions, scope);
           insertions = change.insertions();

@@ -44,6 +44,10 @@ public final class StreamFragment implements AutoCloseable {
   private final Map<Integer, BoundedJoinInput> boundedInputsByJoinIndex = new HashMap<>();
   private final List<RefreshedJoin> refreshedJoins = new ArrayList<>();
   private final List<UpsertOperator> upsertOperators = new ArrayList<>();
+
+  /** Consumers precede their producers. */
+  private final List<IncrementalOperator> incrementalOperators = new ArrayList<>();
+
   private final OperatorContext context;
   private final StreamSettings settings;
   private final RelationKinds kinds;
@@ -228,12 +232,14 @@ public final class StreamFragment implements AutoCloseable {
         settings.getUsesGeneralOperators()
             ? null
             : ChangeEvaluator.findEvaluator(specification).orElse(null);
-    return new IncrementalOperator(
-        specification,
-        state,
-        evaluator,
-        () -> effectiveWatermarkMicros,
-        () -> lastBarrier.getIsPartial());
+    incrementalOperators.add(
+        new IncrementalOperator(
+            specification,
+            state,
+            evaluator,
+            () -> effectiveWatermarkMicros,
+            () -> lastBarrier.getIsPartial()));
+    return incrementalOperators.getLast();
   }
 
   /** Reads the bounded tables that the stream is joined with. Precedes the first batch. */
@@ -282,6 +288,14 @@ public final class StreamFragment implements AutoCloseable {
   /** Pushes a batch of a source, dead-letter or exchange-read node through the operators. */
   public void addBatch(int leafIndex, RowBatch batch) {
     runner.addBatch(leafIndex, batch);
+  }
+
+  /**
+   * Tells the operators that the keys of the batches so far will not occur again before the
+   * barrier.
+   */
+  public void finishKeys() {
+    incrementalOperators.reversed().forEach(IncrementalOperator::applyPendingChanges);
   }
 
   /** Makes the operators emit everything that the input before {@code barrier} implies. */

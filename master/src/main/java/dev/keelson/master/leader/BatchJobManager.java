@@ -10,9 +10,11 @@ import dev.keelson.master.scheduler.JobProgress;
 import dev.keelson.master.scheduler.SchedulerCommand;
 import dev.keelson.master.state.BlobStore;
 import dev.keelson.master.state.JobRecords;
+import dev.keelson.master.stream.BackfillPlanner;
 import dev.keelson.master.stream.StreamCoordinator;
 import dev.keelson.planner.ClusterShape;
 import dev.keelson.planner.stage.StagePlanner;
+import dev.keelson.protocol.Backfills;
 import dev.keelson.protocol.LineageCheckpointUris;
 import dev.keelson.protocol.control.AttemptFailure;
 import dev.keelson.protocol.control.AttemptId;
@@ -37,8 +39,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Admits batch jobs to the scheduler and performs its commands. Only the event loop calls it; the
- * blocking part of a command runs in the {@link JobExecutor}.
+ * Admits batch jobs and the backfills of stream jobs to the scheduler, and performs its commands.
+ * Only the event loop calls it; the blocking part of a command runs in the {@link JobExecutor}.
  */
 final class BatchJobManager {
   private static final Logger logger = LoggerFactory.getLogger(BatchJobManager.class);
@@ -252,9 +254,10 @@ final class BatchJobManager {
             request.workerCount(), request.slotCount(), request.taskMemoryBytesPerSlot());
     long startMillis = loop.getNowMillis();
     Optional<PlanStep> step =
-        executor
-            .getPlanner()
-            .planNextStep(plannerState, request.statistics(), shape)
+        (isBackfill(jobId)
+                ? BackfillPlanner.planNextStep(
+                    plannerState, request.statistics(), request.slotCount())
+                : executor.getPlanner().planNextStep(plannerState, request.statistics(), shape))
             .map(
                 planned ->
                     planned.toBuilder()
@@ -303,6 +306,10 @@ final class BatchJobManager {
         && step.getStagesList().stream().noneMatch(Stage::getIsNondeterministic);
   }
 
+  private boolean isBackfill(String jobId) {
+    return findJob(jobId).filter(JobRecords::isStream).isPresent();
+  }
+
   private Optional<JobRecord> findJob(String jobId) {
     return context.log().findDeferredJob(jobId).or(() -> context.state().getJobs().findJob(jobId));
   }
@@ -345,12 +352,24 @@ final class BatchJobManager {
   private void completeJob(SchedulerCommand.CompleteJob completion) {
     JobSummary summary =
         retainSummary(completion.jobId(), createSummary(completion.jobId(), completion.progress()));
+    if (isBackfill(completion.jobId())
+        && admittedJobs.get(completion.jobId()) instanceof AdmittedJob backfill) {
+      coordinator.completeBackfill(
+          Backfills.decodeBackfill(backfill.plannerState).getExecution(),
+          completion.resultOutputs().stream().map(Backfills::decodeSnapshot).toList(),
+          loop.getNowMillis());
+      return;
+    }
     findJob(completion.jobId())
         .filter(JobRecords::isLive)
         .ifPresent(job -> commits.startBatchCommit(job, completion, summary));
   }
 
   private void failJob(SchedulerCommand.FailJob failure) {
+    if (isBackfill(failure.jobId())) {
+      coordinator.failBackfill(failure.jobId(), failure.failure(), loop.getNowMillis());
+      return;
+    }
     JobSummary summary =
         retainSummary(failure.jobId(), createSummary(failure.jobId(), failure.progress()));
     JobEnd.Builder end =

@@ -13,6 +13,7 @@ import dev.keelson.planner.migration.StoredJob;
 import dev.keelson.planner.migration.StoredPlans;
 import dev.keelson.planner.migration.StoredSinkLoops;
 import dev.keelson.protocol.control.AttemptFailure;
+import dev.keelson.protocol.control.Backfill;
 import dev.keelson.protocol.control.SchedulerDecision;
 import dev.keelson.protocol.control.StreamCheckpoint;
 import dev.keelson.protocol.log.JobOutcome;
@@ -59,7 +60,8 @@ public final class JobManager {
     this.executor = executor;
     this.sessions = machines.sessions();
     this.readIsolation = readIsolation;
-    streamJobs = new StreamJobManager(context, machines, executor, readIsolation);
+    streamJobs =
+        new StreamJobManager(context, machines, executor, readIsolation, new ScheduledBackfills());
     commits = new CommitManager(context, machines, executor, readIsolation, streamJobs);
     batchJobs = new BatchJobManager(context, machines, executor, commits, groups);
   }
@@ -87,8 +89,8 @@ public final class JobManager {
       }
     }
     List<JobRecord> liveJobs = jobs.stream().filter(JobRecords::isLive).toList();
-    List<JobRecord> liveBatchJobs =
-        liveJobs.stream().filter(job -> !JobRecords.isStream(job)).toList();
+    List<JobRecord> liveBatchJobs = liveJobs.stream().filter(JobRecords::hasBatchTasks).toList();
+
     if (!liveBatchJobs.isEmpty()) {
       batchJobs.expectInheritedJobs(liveBatchJobs);
       executor.executeConcurrently(
@@ -156,7 +158,9 @@ public final class JobManager {
   private BatchJobManager.BatchJob readBatchJob(JobRecord job) {
     BlobStore blobs = context.blobs();
     return new BatchJobManager.BatchJob(
-        StoredPlans.selectBatchKernels(readPlan(job), job.getSubmission()),
+        JobRecords.isStream(job)
+            ? readPlan(job)
+            : StoredPlans.selectBatchKernels(readPlan(job), job.getSubmission()),
         BackgroundThreads.mapConcurrently(
             "plan-read",
             MAX_CONCURRENT_READ_COUNT,
@@ -247,8 +251,9 @@ public final class JobManager {
     streamJobs.requestStop(jobId);
   }
 
+  /** A stream job whose backfill is queued has started nevertheless. */
   boolean isQueued(String jobId) {
-    return batchJobs.isQueued(jobId);
+    return batchJobs.isQueued(jobId) && !machines.coordinator().hasJob(jobId);
   }
 
   /** Runs on the stream loop. Returns the longest time in milliseconds until the next call. */
@@ -258,11 +263,31 @@ public final class JobManager {
 
   public JobSummary getSummary(JobRecord job) {
     return JobRecords.isStream(job)
-        ? streamJobs.getSummary(job.getJobId())
+        ? streamJobs.getSummary(job.getJobId()).addBackfill(batchJobs.getSummary(job.getJobId()))
         : batchJobs.getSummary(job.getJobId());
   }
 
   void advanceTime(long nowMillis) {
     batchJobs.runScheduler(nowMillis);
+  }
+
+  private final class ScheduledBackfills implements StreamJobManager.BackfillRunner {
+    @Override
+    public void startBackfill(String jobId, Backfill backfill) {
+      if (context.state().getJobs().isJobLive(jobId)) {
+        JobPlan plan =
+            JobPlan.newBuilder()
+                .setSettings(backfill.getDeployment().getSettings())
+                .setBatchPlannerState(backfill.toByteString())
+                .build();
+        batchJobs.addJob(jobId, new BatchJobManager.BatchJob(plan, List.of(), List.of()));
+      }
+    }
+
+    @Override
+    public void endBackfill(String jobId) {
+      batchJobs.removeJob(jobId);
+      sessions.releaseBackfill(jobId);
+    }
   }
 }

@@ -107,6 +107,21 @@ public record JobSummary(
         UNLOGGED_STREAM_FIELDS);
   }
 
+  /**
+   * Returns this summary of a stream job with the tasks of its running {@code backfill}, if it has
+   * one.
+   */
+  JobSummary addBackfill(JobSummary backfill) {
+    return backfill.stages.isEmpty()
+        ? this
+        : new JobSummary(
+            backfill.progress,
+            Stream.concat(waitCauses.stream(), backfill.waitCauses.stream()).toList(),
+            backfill.tasks,
+            backfill.stages,
+            stream);
+  }
+
   /** Returns the progress of a batch job in {@code state}, which can fail after its last task. */
   double getProgress(JobState state) {
     if (state == JobState.SUCCEEDED) {

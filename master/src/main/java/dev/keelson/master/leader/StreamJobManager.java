@@ -12,6 +12,7 @@ import dev.keelson.master.commit.Retrier;
 import dev.keelson.master.garbage.CheckpointGarbage;
 import dev.keelson.master.migration.stream.StoredStreams;
 import dev.keelson.master.raft.LeaderLog;
+import dev.keelson.master.state.JobRecords;
 import dev.keelson.master.stream.PublicationMonitor;
 import dev.keelson.master.stream.StreamAction;
 import dev.keelson.master.stream.StreamCoordinator;
@@ -19,6 +20,7 @@ import dev.keelson.master.stream.StreamJobDefinition;
 import dev.keelson.master.stream.StreamJobStatus;
 import dev.keelson.master.stream.VersionRanges;
 import dev.keelson.protocol.FailureCodec;
+import dev.keelson.protocol.control.Backfill;
 import dev.keelson.protocol.control.MasterMessage;
 import dev.keelson.protocol.control.StreamCheckpoint;
 import dev.keelson.protocol.log.Blob;
@@ -59,6 +61,13 @@ final class StreamJobManager {
    */
   private static final long MAX_UNKNOWN_LAG_MILLIS = 15_000;
 
+  /** Runs backfills in the batch scheduler. Only the event loop calls it. */
+  interface BackfillRunner {
+    void startBackfill(String jobId, Backfill backfill);
+
+    void endBackfill(String jobId);
+  }
+
   private static final class ManagedJob {
     // An earlier leader may have sent the barrier of the next checkpoint.
     long firstMeasuredCheckpointId;
@@ -88,6 +97,7 @@ final class StreamJobManager {
   private final WorkerSessions sessions;
   private final JobExecutor executor;
   private final ReadIsolation readIsolation;
+  private final BackfillRunner backfills;
   private final Map<String, ManagedJob> jobs = new HashMap<>();
   private final Map<String, StreamAction.DecideCheckpoint> deferredDecisionsByJobId =
       new HashMap<>();
@@ -96,7 +106,9 @@ final class StreamJobManager {
       LeaderContext context,
       StateMachines machines,
       JobExecutor executor,
-      ReadIsolation readIsolation) {
+      ReadIsolation readIsolation,
+      BackfillRunner backfills) {
+    this.backfills = backfills;
     this.readIsolation = readIsolation;
     this.context = context;
     this.loop = machines.loop();
@@ -108,6 +120,12 @@ final class StreamJobManager {
 
   /** Starts a live job. {@code checkpoint} is the content of its last commit. */
   synchronized void addJob(
+      JobRecord job, JobPlan plan, StreamCheckpoint checkpoint, boolean isRecovered) {
+    addToCoordinator(job, plan, checkpoint, isRecovered);
+    coordinator.enableBackfills(job.getJobId(), JobRecords.hasBatchTasks(job));
+  }
+
+  private void addToCoordinator(
       JobRecord job, JobPlan plan, StreamCheckpoint checkpoint, boolean isRecovered) {
     String jobId = job.getJobId();
     JobPlan deployedPlan = applyFreshness(StoredStreams.createDeployedPlan(job, plan, checkpoint));
@@ -156,7 +174,7 @@ final class StreamJobManager {
 
   /** Runs a job that is not in the log until it has the snapshots of one checkpoint, or fails. */
   synchronized void startTrial(JobRecord job, JobPlan plan, StreamCheckpoint checkpoint) {
-    addJob(job, plan, checkpoint, false);
+    addToCoordinator(job, plan, checkpoint, false);
     requireNonNull(jobs.get(job.getJobId())).isTrial = true;
   }
 
@@ -169,6 +187,7 @@ final class StreamJobManager {
   synchronized void finishTrial(String jobId) {
     if (jobs.get(jobId) instanceof ManagedJob job) {
       job.isTrial = false;
+      coordinator.enableBackfills(jobId, false);
       job.trialResult.ifPresent(this::performAction);
       job.trialResult = Optional.empty();
     }
@@ -316,6 +335,9 @@ final class StreamJobManager {
           sessions.sendWithoutDirectory(
               send.workerId(), MasterMessage.newBuilder().setStreamCommand(send.command()));
       case StreamAction.DecideCheckpoint decision -> startDecision(decision);
+      case StreamAction.StartBackfill start ->
+          loop.execute(() -> backfills.startBackfill(start.jobId(), start.backfill()));
+      case StreamAction.EndBackfill end -> loop.execute(() -> backfills.endBackfill(end.jobId()));
       case StreamAction.LogFailures request ->
           context
               .log()

@@ -7,10 +7,13 @@ import dev.keelson.master.membership.SlowWorkerDetector;
 import dev.keelson.master.membership.WorkerRegistry;
 import dev.keelson.master.membership.WorkerStatus;
 import dev.keelson.master.scheduler.BatchScheduler;
+import dev.keelson.master.state.JobRecords;
 import dev.keelson.master.state.ReplicatedState;
 import dev.keelson.master.stream.StreamCoordinator;
 import dev.keelson.planner.ClusterShape;
 import dev.keelson.protocol.control.AttemptFailure;
+import dev.keelson.protocol.control.AttemptResult;
+import dev.keelson.protocol.control.AttemptStatus;
 import dev.keelson.protocol.control.BatchReport;
 import dev.keelson.protocol.control.DrainRequest;
 import dev.keelson.protocol.control.FetchDelay;
@@ -194,6 +197,22 @@ public final class WorkerManager {
       sessions.sendEndedJobs(status.index(), endedJobIds);
       endedJobListener.accept(endedJobIds);
     }
+    List<String> endedBackfillJobIds =
+        listBatchJobIds(registration.getBatchState())
+            .distinct()
+            .filter(
+                jobId ->
+                    coordinator.hasJob(jobId)
+                        && !scheduler.hasJob(jobId)
+                        && state
+                            .getJobs()
+                            .findJob(jobId)
+                            .filter(JobRecords::hasBatchTasks)
+                            .isEmpty())
+            .toList();
+    if (!endedBackfillJobIds.isEmpty()) {
+      sessions.sendEndedBackfills(status.index(), endedBackfillJobIds);
+    }
     readerWarnings.logBatchReport(registration.getBatchState());
     registration.getStreamStateList().forEach(readerWarnings::logStreamReport);
     scheduler.registerWorker(status, registration);
@@ -251,13 +270,16 @@ public final class WorkerManager {
     }
   }
 
+  private static Stream<String> listBatchJobIds(BatchReport state) {
+    return Stream.concat(
+            state.getStatusesList().stream().map(AttemptStatus::getAttempt),
+            state.getResultsList().stream().map(AttemptResult::getAttempt))
+        .map(attempt -> attempt.getStage().getJobId());
+  }
+
   private static Stream<String> listJobIds(Registration registration) {
-    BatchReport batchState = registration.getBatchState();
     return Stream.of(
-            batchState.getStatusesList().stream()
-                .map(status -> status.getAttempt().getStage().getJobId()),
-            batchState.getResultsList().stream()
-                .map(result -> result.getAttempt().getStage().getJobId()),
+            listBatchJobIds(registration.getBatchState()),
             registration.getStreamStateList().stream()
                 .map(report -> report.getExecution().getJobId()),
             registration.getLocalStateJobIdsList().stream())

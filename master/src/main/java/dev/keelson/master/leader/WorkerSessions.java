@@ -160,6 +160,18 @@ final class WorkerSessions {
                     .add(jobId));
   }
 
+  /** Tells all workers to stop the batch tasks of a stream job and delete their data. */
+  void releaseBackfill(String jobId) {
+    sessionsByIndex.keySet().forEach(index -> sendEndedBackfills(index, List.of(jobId)));
+  }
+
+  void sendEndedBackfills(int workerIndex, List<String> jobIds) {
+    sendMessage(
+        sessionsByIndex.get(workerIndex),
+        MasterMessage.newBuilder()
+            .setJobRetention(JobRetention.newBuilder().addAllEndedBackfillJobIds(jobIds)));
+  }
+
   /** Returns the indexes of the workers that may know the job. */
   private IntStream untrackJob(String jobId) {
     BitSet workerIndexes = workerIndexesByJobId.remove(jobId);

@@ -171,4 +171,9 @@ public final class JobRecords {
     }
     return isFinished(job) ? JobState.valueOf(job.getOutcome().name()) : JobState.COMMITTING;
   }
+
+  /** Returns whether {@code job} is a live batch job, or a stream job with a logged backfill. */
+  public static boolean hasBatchTasks(JobRecord job) {
+    return isLive(job) && (!isStream(job) || job.getPlanStepsCount() > 0);
+  }
 }

@@ -197,7 +197,7 @@ public final class JobStore implements StateComponent {
   /** Discards the steps that an earlier release has planned for the live batch jobs. */
   synchronized void restartBatchJobs(LogRecord record) {
     listUnfinishedJobs().stream()
-        .filter(job -> JobRecords.isLive(job) && !JobRecords.isStream(job))
+        .filter(JobRecords::hasBatchTasks)
         .forEach(job -> putJob(JobTransitions.restartBatchJob(job, record)));
   }
 

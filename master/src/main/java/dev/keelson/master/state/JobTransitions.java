@@ -236,7 +236,8 @@ final class JobTransitions {
             .setOrder(sequenceNumber)
             .setTimeMillis(record.getTimeMillis())
             .build();
-    job.setLastCommit(commit);
+    // The steps of a stream job are those of the backfill that has computed this checkpoint.
+    job.setLastCommit(commit).clearPlanSteps().clearSchedulerDecisions();
     decision
         .getPinMillisMap()
         .forEach(

@@ -1,6 +1,7 @@
 package dev.keelson.master.stream;
 
 import dev.keelson.master.stream.StreamAction.DecideCheckpoint;
+import dev.keelson.protocol.LineageCheckpointUris;
 import dev.keelson.protocol.control.ExecutionId;
 import dev.keelson.protocol.control.OperatorSnapshot;
 import dev.keelson.protocol.control.SinkWrites;
@@ -57,10 +58,16 @@ public final class CheckpointAssembler {
     return getEpochDirectory(epoch) + "/" + sequenceNumber;
   }
 
+  /** Returns the directory with the lineage checkpoints of the backfill of {@code checkpointId}. */
+  String getLineageDirectory(long checkpointId) {
+    return LineageCheckpointUris.getPlanDirectory(job.jobDirectory(), checkpointId);
+  }
+
   DecideCheckpoint assembleCheckpoint(
       StreamCheckpoint previous,
       long publishedCheckpointId,
-      Execution execution,
+      ExecutionId execution,
+      int parallelism,
       List<TaskSnapshot> snapshots,
       long recordLimit) {
     StreamCheckpoint.Builder builder = StreamCheckpoint.newBuilder().setRecordLimit(recordLimit);
@@ -90,10 +97,10 @@ public final class CheckpointAssembler {
     }
     builder
         .setCheckpointId(previous.getCheckpointId() + 1)
-        .setExecution(execution.getId())
+        .setExecution(execution)
         .setUsesFirstReleaseFunctions(previous.getUsesFirstReleaseFunctions())
         .setOwnerId(previous.getOwnerId().isEmpty() ? job.jobId() : previous.getOwnerId())
-        .setParallelism(execution.getPlacement().getSlotsCount())
+        .setParallelism(parallelism)
         .addAllTableChecksums(
             snapshots.stream()
                 .flatMap(snapshot -> snapshot.getTableChecksumsList().stream())
@@ -120,7 +127,7 @@ public final class CheckpointAssembler {
         job.jobId(),
         checkpoint,
         List.copyOf(garbageFiles),
-        listEndedDirectories(previous.getExecution(), execution.getId()));
+        listEndedDirectories(previous.getExecution(), execution));
   }
 
   /**

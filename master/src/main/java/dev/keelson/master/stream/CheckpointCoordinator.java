@@ -18,6 +18,7 @@ import java.util.Optional;
  * Idle       -> Collecting  startBarrier
  * Collecting -> Deciding    completeCheckpoint: every task has reported its snapshot
  * Collecting -> Idle        abortBarrier: the execution has ended
+ * Idle       -> Deciding    completeBackfill: every batch task has reported its snapshot
  * Deciding   -> Idle        handleDecision: the checkpoint is in the log
  * </pre>
  *
@@ -239,11 +240,40 @@ final class CheckpointCoordinator {
   private DecideCheckpoint startDecision(
       Execution execution, List<TaskSnapshot> snapshots, long nowMillis) {
     merges.recordCheckpoint(snapshots);
-    long nextLimit = recordLimits.recordCheckpoint(checkpoint, snapshots);
     DecideCheckpoint decision =
-        progress.addVisibleTime(
-            assembler.assembleCheckpoint(
-                checkpoint, publishedCheckpointId, execution, snapshots, nextLimit));
+        assembler.assembleCheckpoint(
+            checkpoint,
+            publishedCheckpointId,
+            execution.getId(),
+            execution.getPlacement().getSlotsCount(),
+            snapshots,
+            recordLimits.recordCheckpoint(checkpoint, snapshots));
+    tracer.recordCompletion(execution, snapshots, nowMillis);
+    return startDecision(decision, snapshots, nowMillis);
+  }
+
+  /** Returns the decision to log for the snapshots of the backfill {@code execution}. */
+  DecideCheckpoint completeBackfill(
+      ExecutionId execution, List<TaskSnapshot> snapshots, long nowMillis) {
+    publications.beginPolls();
+    progress.recordBarrier(nowMillis);
+    DecideCheckpoint decision =
+        assembler.assembleCheckpoint(
+            checkpoint,
+            publishedCheckpointId,
+            execution,
+            checkpoint.getParallelism(),
+            snapshots,
+            RecordLimitPolicy.getRecordLimit(checkpoint));
+    return startDecision(
+        decision.withGarbageDirectory(assembler.getLineageDirectory(getNextCheckpointId())),
+        snapshots,
+        nowMillis);
+  }
+
+  private DecideCheckpoint startDecision(
+      DecideCheckpoint assembled, List<TaskSnapshot> snapshots, long nowMillis) {
+    DecideCheckpoint decision = progress.addVisibleTime(assembled);
     hasOverlappedPublication = publications.endPolls() || mayHaveInheritedBarrier;
     mayHaveInheritedBarrier = false;
     if (VersionRanges.maySplitCommit(
@@ -255,7 +285,6 @@ final class CheckpointCoordinator {
       publications.cancelDeferral();
     }
     state = new Deciding(decision.checkpoint());
-    tracer.recordCompletion(execution, snapshots, nowMillis);
     progress.recordCompletion(getNextCheckpointId(), snapshots, nowMillis);
     return decision;
   }

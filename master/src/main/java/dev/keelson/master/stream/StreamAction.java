@@ -1,10 +1,12 @@
 package dev.keelson.master.stream;
 
+import dev.keelson.protocol.control.Backfill;
 import dev.keelson.protocol.control.StreamCheckpoint;
 import dev.keelson.protocol.control.StreamCommand;
 import dev.keelson.protocol.log.StreamFailures;
 import dev.keelson.protocol.plan.Failure;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** What the host of a {@link StreamCoordinator} must do, in the order of the actions. */
 public sealed interface StreamAction {
@@ -28,7 +30,27 @@ public sealed interface StreamAction {
     DecideCheckpoint withCheckpoint(StreamCheckpoint newCheckpoint) {
       return new DecideCheckpoint(jobId, newCheckpoint, garbageFiles, garbageDirectories);
     }
+
+    DecideCheckpoint withGarbageDirectory(String uri) {
+      return new DecideCheckpoint(
+          jobId,
+          checkpoint,
+          garbageFiles,
+          Stream.concat(garbageDirectories.stream(), Stream.of(uri)).toList());
+    }
   }
+
+  /**
+   * Runs {@code backfill} in the batch scheduler, and calls {@link
+   * StreamCoordinator#completeBackfill} or {@link StreamCoordinator#failBackfill}.
+   */
+  record StartBackfill(String jobId, Backfill backfill) implements StreamAction {}
+
+  /**
+   * Deletes the shuffle data of the job's backfill, which has failed or whose checkpoint is
+   * decided.
+   */
+  record EndBackfill(String jobId) implements StreamAction {}
 
   /** Appends {@code failures} to the log, for the next leader. */
   record LogFailures(String jobId, StreamFailures failures) implements StreamAction {}

@@ -2,7 +2,10 @@ package dev.keelson.master.stream;
 
 import dev.keelson.master.membership.Liveness;
 import dev.keelson.master.membership.WorkerStatus;
+import dev.keelson.protocol.control.ExecutionId;
 import dev.keelson.protocol.control.StreamReport;
+import dev.keelson.protocol.control.TaskSnapshot;
+import dev.keelson.protocol.plan.Failure;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -42,6 +45,26 @@ public final class StreamCoordinator {
     jobs.put(
         definition.jobId(),
         new StreamJob(definition, publications, epoch, workers, actions::add, nowMillis));
+  }
+
+  /**
+   * Lets a job that is in the log compute checkpoints with batch tasks.
+   *
+   * @param isBackfillInherited whether the host continues a backfill that an earlier leader has
+   *     logged
+   */
+  public synchronized void enableBackfills(String jobId, boolean isBackfillInherited) {
+    updateJob(jobId, job -> job.enableBackfills(isBackfillInherited));
+  }
+
+  /** Handles that each task of the backfill {@code execution} has reported its snapshot. */
+  public synchronized void completeBackfill(
+      ExecutionId execution, List<TaskSnapshot> snapshots, long nowMillis) {
+    updateJob(execution.getJobId(), job -> job.completeBackfill(execution, snapshots, nowMillis));
+  }
+
+  public synchronized void failBackfill(String jobId, Failure failure, long nowMillis) {
+    updateJob(jobId, job -> job.failBackfill(failure, nowMillis));
   }
 
   /** Cancels the job's tasks and forgets the job. */

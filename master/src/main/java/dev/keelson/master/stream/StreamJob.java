@@ -8,11 +8,13 @@ import dev.keelson.master.stream.StreamAction.SendCommand;
 import dev.keelson.master.stream.WorkerPool.Health;
 import dev.keelson.protocol.FailureCodec;
 import dev.keelson.protocol.StreamTopology;
+import dev.keelson.protocol.control.Backfill;
 import dev.keelson.protocol.control.ExecutionId;
 import dev.keelson.protocol.control.StreamCheckpoint;
 import dev.keelson.protocol.control.StreamCommand;
 import dev.keelson.protocol.control.StreamPlacement;
 import dev.keelson.protocol.control.StreamReport;
+import dev.keelson.protocol.control.TaskSnapshot;
 import dev.keelson.protocol.control.VisiblePositions;
 import dev.keelson.protocol.control.WorkerDescriptor;
 import dev.keelson.protocol.log.StreamFailures;
@@ -36,7 +38,9 @@ import org.jspecify.annotations.Nullable;
  * WAITING   -> RESTORING  the restart delay has passed, and a worker is usable
  * RESTORING -> RUNNING    every task has restored its state
  * RESTORING, RUNNING -> WAITING  a failure, a relocation, a change of parallelism, or the job's end
- * ADOPTING, WAITING  -> ENDED    the job has failed or stopped, and no decision is pending
+ * ADOPTING, WAITING  -> BACKFILLING  the last checkpoint begins large version ranges
+ * BACKFILLING -> WAITING  the backfill has failed, or its checkpoint is decided
+ * ADOPTING, WAITING, BACKFILLING -> ENDED  the job has failed or stopped, and no decision is pending
  * </pre>
  *
  * <p>Invariant: the execution is a continuation of the last decided checkpoint. No execution starts
@@ -69,11 +73,13 @@ final class StreamJob {
     WAITING,
     RESTORING,
     RUNNING,
+    BACKFILLING,
     ENDED;
 
     boolean canTransitionTo(State next) {
       return switch (this) {
-        case ADOPTING, WAITING -> next == RESTORING || next == ENDED;
+        case ADOPTING, WAITING -> next == RESTORING || next == BACKFILLING || next == ENDED;
+        case BACKFILLING -> next == WAITING || next == ENDED;
         case RESTORING -> next == RUNNING || next == WAITING;
         case RUNNING -> next == WAITING;
         case ENDED -> false;
@@ -125,6 +131,11 @@ final class StreamJob {
   /** The job runs no execution after its next checkpoint. A new leader does not know this. */
   private boolean isSuspending;
 
+  /** Null while the job may not start a backfill. */
+  private @Nullable BackfillPolicy backfillPolicy;
+
+  private boolean isBackfillDue;
+
   private @Nullable Failure failure;
 
   private @Nullable String lastRestartCause;
@@ -166,6 +177,58 @@ final class StreamJob {
           "Stream job %s cannot go from %s to %s".formatted(definition.jobId(), state, next));
     }
     state = next;
+  }
+
+  void enableBackfills(boolean isBackfillInherited) {
+    backfillPolicy = new BackfillPolicy(definition.plan());
+    if (isBackfillInherited) {
+      transitionTo(State.BACKFILLING);
+    } else {
+      isBackfillDue =
+          checkpoints.isIdle() && backfillPolicy.isBackfillDue(checkpoints.getCheckpoint());
+    }
+  }
+
+  /** A checkpoint that the sinks have yet to accept delays the backfill as it delays a barrier. */
+  private void startBackfill() {
+    if (checkpoints.isSinkBehind()) {
+      return;
+    }
+    cancelExecution();
+    isBackfillDue = false;
+    transitionTo(State.BACKFILLING);
+    StreamCommand.Builder command = createDeploymentCommand(StreamPlacement.getDefaultInstance());
+    actions.accept(
+        new StreamAction.StartBackfill(
+            definition.jobId(),
+            Backfill.newBuilder()
+                .setExecution(command.getExecution())
+                .setDeployment(command.getDeployment())
+                .setBarrier(createBarrierCommand().getBarrier())
+                .build()));
+  }
+
+  void completeBackfill(ExecutionId id, List<TaskSnapshot> snapshots, long nowMillis) {
+    actions.accept(checkpoints.completeBackfill(id, snapshots, nowMillis));
+  }
+
+  /**
+   * Stream tasks outlast an outage or a lack of resources, so they read the ranges after such a
+   * failure.
+   */
+  void failBackfill(Failure cause, long nowMillis) {
+    endBackfill(nowMillis);
+    switch (FailureCodec.getErrorCode(cause).getCategory()) {
+      case REQUEST, DATA, INTERNAL -> failure = cause;
+      case EXTERNAL, RESOURCE ->
+          restartExecution("the backfill failed: " + cause.getMessage(), nowMillis);
+    }
+  }
+
+  private void endBackfill(long nowMillis) {
+    transitionTo(State.WAITING);
+    startTimeMillis = nowMillis;
+    actions.accept(new StreamAction.EndBackfill(definition.jobId()));
   }
 
   void requestStop(long nowMillis) {
@@ -329,6 +392,11 @@ final class StreamJob {
       }
     }
     sourceProgress.recordDecision(checkpoints.getCheckpoint());
+    if (state == State.BACKFILLING) {
+      endBackfill(nowMillis);
+    }
+    isBackfillDue =
+        backfillPolicy != null && backfillPolicy.isBackfillDue(checkpoints.getCheckpoint());
   }
 
   void handlePublication(long checkpointId, long nowMillis) {
@@ -353,9 +421,13 @@ final class StreamJob {
       endJob();
     } else if (isSuspending && hasFinalCheckpoint()) {
       cancelExecution();
+    } else if (isBackfillDue && checkpoints.isIdle() && !isStopping() && !isSuspending) {
+      startBackfill();
     } else if (execution != null) {
       advanceCheckpoint(execution, nowMillis);
-    } else if (!checkpoints.isDeciding() && nowMillis >= startTimeMillis) {
+    } else if (state != State.BACKFILLING
+        && !checkpoints.isDeciding()
+        && nowMillis >= startTimeMillis) {
       startExecution(nowMillis);
     }
   }
@@ -396,7 +468,10 @@ final class StreamJob {
 
   private boolean isReadyToStop(long nowMillis) {
     return isStopping()
-        && (hasFinalCheckpoint() || nowMillis >= stopDeadlineMillis || state == State.WAITING);
+        && (hasFinalCheckpoint()
+            || nowMillis >= stopDeadlineMillis
+            || state == State.WAITING
+            || state == State.BACKFILLING);
   }
 
   /**
@@ -668,6 +743,9 @@ final class StreamJob {
   }
 
   private Optional<String> describeWait() {
+    if (state == State.BACKFILLING) {
+      return Optional.of("reading its input with batch tasks");
+    }
     if (execution == null) {
       if (state == State.ADOPTING) {
         return Optional.of("waiting for the workers to register with the new leader");

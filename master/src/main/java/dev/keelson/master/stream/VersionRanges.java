@@ -69,6 +69,19 @@ public final class VersionRanges {
     }
   }
 
+  /** Returns the sources of {@code plan} whose ranges have rows that {@code checkpoint} lacks. */
+  static List<SourcePositions> listUnfinishedSources(StreamPlan plan, StreamCheckpoint checkpoint) {
+    return plan.getSettings().getStartPositionsList().stream()
+        .map(
+            start ->
+                checkpoint.getSourcesList().stream()
+                    .filter(source -> source.getSourceId().equals(start.getSourceId()))
+                    .findFirst()
+                    .orElse(start))
+        .filter(source -> source.hasRange() && !SourceRanges.isEmpty(source.getRange()))
+        .toList();
+  }
+
   /** Returns the tables of the sources that get further versions. */
   public static Set<String> listFollowedTables(StreamPlan plan) {
     return plan.getSettings().getStartPositionsList().stream()

@@ -275,6 +275,8 @@ final class SimulatedStreamCluster extends SimulatedStreamEnvironment {
             sendCommand(workerId, command);
         case StreamAction.DecideCheckpoint decision -> startDecision(decision);
         case StreamAction.LogFailures request -> failures = request.failures();
+        case StreamAction.StartBackfill _, StreamAction.EndBackfill _ ->
+            throw new AssertionError("The simulation does not enable backfills");
         case StreamAction.FailJob _, StreamAction.StopJob _, StreamAction.CompleteJob _ ->
             endAction = action;
       }

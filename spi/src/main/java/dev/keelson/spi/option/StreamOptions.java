@@ -33,6 +33,12 @@ public final class StreamOptions {
       declareOption("parallelism.default", STREAM, createIntegerParser(1, MAX_PARALLELISM))
           .markTuning();
 
+  /** A table's snapshot of this size is read by batch tasks; see {@code Backfill}. */
+  public static final JobOption<Integer> BACKFILL_MIN_INPUT_MIB =
+      declareOption(
+              "stream.backfill.min-input-mib", STREAM, createIntegerParser(0, Integer.MAX_VALUE), 4)
+          .markTuning();
+
   public static final JobOption<Optional<Duration>> STATE_RETENTION =
       declareOption("stream.state.retention", STREAM, POSITIVE_DURATION);
 

@@ -93,7 +93,8 @@ public abstract class VersionedReader implements StreamReader {
   protected abstract long getCompleteTimeMillis();
 
   protected final boolean ownsUnit(int unitIndex) {
-    return unitIndex % PARTITION_COUNT % readerCount == readerIndex;
+    // Only a backfill, which stores no positions, has more readers than partitions.
+    return unitIndex % Math.max(PARTITION_COUNT, readerCount) % readerCount == readerIndex;
   }
 
   protected final VersionRange getRange() {

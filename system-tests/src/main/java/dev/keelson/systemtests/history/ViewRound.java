@@ -26,6 +26,7 @@ final class ViewRound {
   private final EditClient editor;
   private final DerivedTable refreshedView;
   private final DerivedTable maintainedView;
+  private final DerivedTable backfilledView;
   private final DerivedTable totals;
   private long feedRowCount;
 
@@ -38,6 +39,7 @@ final class ViewRound {
     editor = new EditClient(history, this.client, schemaName);
     refreshedView = new DerivedTable(history, trino, schemaName + ".refreshed");
     maintainedView = new DerivedTable(history, trino, schemaName + ".maintained");
+    backfilledView = new DerivedTable(history, trino, schemaName + ".backfilled");
     totals = new DerivedTable(history, trino, schemaName + ".totals");
   }
 
@@ -70,6 +72,13 @@ final class ViewRound {
           """
               .formatted(view));
     }
+    runScript(
+        """
+        SET 'stream.backfill.min-input-mib' = '0';
+        CREATE MATERIALIZED VIEW backfilled AS
+        SELECT label, COUNT(*) AS row_count, SUM(balance) AS total FROM labels GROUP BY label
+        """);
+    backfilledView.recordChange(0, "CREATE_TABLE", computeViewRow());
     refreshedView.recordChange(0, "CREATE_TABLE", computeViewRow());
     maintainedView.recordChange(0, "CREATE_TABLE", computeViewRow());
     totals.recordChange(0, "CREATE_TABLE", List.of());
@@ -77,7 +86,7 @@ final class ViewRound {
 
   private void runLoad(Duration duration, List<Nemesis> nemeses, Random seeds)
       throws InterruptedException {
-    List<DerivedTable> tables = List.of(refreshedView, maintainedView, totals);
+    List<DerivedTable> tables = List.of(refreshedView, maintainedView, backfilledView, totals);
     try (ClientGroup users = new ClientGroup(history, seeds)) {
       users.startClient("writer", JOB_INTERVAL, this::changeViewInput);
       users.startClient("feed writer", JOB_INTERVAL, this::appendToFeed);
@@ -109,6 +118,13 @@ final class ViewRound {
     trino.runStatement("REFRESH MATERIALIZED VIEW %s.refreshed".formatted(schemaName), random);
     refreshedView.recordChange(refreshMicros, "REFRESH_VIEW", computeViewRow());
     refreshedView.readRows(random);
+    boolean isFull = random.nextBoolean();
+    long backfillMicros = history.getTimeMicros();
+    trino.runStatement(
+        "REFRESH MATERIALIZED VIEW %s.backfilled%s".formatted(schemaName, isFull ? " FULL" : ""),
+        random);
+    backfilledView.recordChange(backfillMicros, "BACKFILL_VIEW", computeViewRow());
+    backfilledView.readRows(random);
   }
 
   private List<Long> computeViewRow() {

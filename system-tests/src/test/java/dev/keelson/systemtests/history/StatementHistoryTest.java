@@ -28,7 +28,8 @@ final class StatementHistoryTest {
   @Timeout(1800)
   void keepsViewsLinearizableUnderRandomFaults(
       @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) {
-    assertThat(runScenario("VIEWS", directory)).contains("MAINTAIN_VIEW=", "REFRESH_VIEW=");
+    assertThat(runScenario("VIEWS", directory))
+        .contains("MAINTAIN_VIEW=", "REFRESH_VIEW=", "BACKFILL_VIEW=");
   }
 
   /** Returns the summary of a round without a violation. */

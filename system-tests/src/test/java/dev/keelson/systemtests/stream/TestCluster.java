@@ -57,6 +57,10 @@ final class TestCluster implements AutoCloseable {
     return directory;
   }
 
+  ProcessCluster getProcesses() {
+    return processes;
+  }
+
   KeelsonClient getClient() {
     return processes.getClient();
   }

@@ -41,6 +41,7 @@ import dev.keelson.worker.shuffle.MapOutput;
 import dev.keelson.worker.shuffle.OutputFileWriter;
 import dev.keelson.worker.shuffle.OutputStore;
 import dev.keelson.worker.shuffle.RangeSplitter;
+import dev.keelson.worker.stream.BackfillTask;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -164,6 +165,10 @@ final class TaskExecution implements AttemptBody {
     try (TaskContext taskContext =
         services.createTaskContext(getJobId(), stage.getSettings(), MemoryManager.TaskKind.BATCH)) {
       setContext(taskContext);
+      if (stage.getFragment().hasBackfill()) {
+        runBackfill(taskContext, file);
+        return;
+      }
       try (FragmentRunner runner =
           new FragmentRunner(
               stage.getFragment(),
@@ -178,6 +183,18 @@ final class TaskExecution implements AttemptBody {
       }
       result.setSpilledBytes(taskContext.getSpilledBytes());
     }
+  }
+
+  private void runBackfill(TaskContext taskContext, @Nullable OutputFileWriter file) {
+    ReaderWarnings warnings = new ReaderWarnings();
+    warnings.runTask(
+        () ->
+            new BackfillTask(services, stage, assignment, taskContext)
+                .runTask(
+                    (nodeIndex, output) -> requireNonNull(inputs.get(nodeIndex)).readRows(output),
+                    specification -> createOutputOperator(specification, file))
+                .ifPresent(result::addResultOutputs));
+    result.addAllWarnings(warnings.listMessages()).setSpilledBytes(taskContext.getSpilledBytes());
   }
 
   /** Runs one pass per sub-partition, or a single one if the task has no sub-partitions. */

@@ -102,13 +102,7 @@ final class SourceInput implements TaskInput {
         .getWatermarkTracker()
         .setConfirmingEventCount(
             StreamOptions.CONFIRMING_EVENTS.getValue(deployment.getSettings()));
-    var table =
-        (TableSource.Unbounded)
-            connectors.createSource(
-                source.getTable().toBuilder()
-                    .setAcceptsAmbiguousRecords(
-                        !deployment.getPlan().getSettings().getRefusesAmbiguousRecords())
-                    .build());
+    TableSource.Unbounded table = openTable(deployment, source, connectors);
     SourcePositions positions = findPositions(deployment, source.getSourceId());
     this.positionLog =
         table.hasGrowingPositions() && task.getTaskIndex() == 0
@@ -135,7 +129,17 @@ final class SourceInput implements TaskInput {
     }
   }
 
-  private static SourcePositions findPositions(StreamDeployment deployment, String id) {
+  static TableSource.Unbounded openTable(
+      StreamDeployment deployment, SourceNode source, ConnectorRegistry connectors) {
+    return (TableSource.Unbounded)
+        connectors.createSource(
+            source.getTable().toBuilder()
+                .setAcceptsAmbiguousRecords(
+                    !deployment.getPlan().getSettings().getRefusesAmbiguousRecords())
+                .build());
+  }
+
+  static SourcePositions findPositions(StreamDeployment deployment, String id) {
     return Stream.concat(
             deployment.getCheckpoint().getSourcesList().stream(),
             deployment.getPlan().getSettings().getStartPositionsList().stream())

@@ -165,7 +165,7 @@ final class StreamTask {
         TaskIntake.newBuilder()
             .setCheckpointId(barrierCheckpointId)
             .setRecordCount(input.getRecordCount())
-            .setWrittenRowCount(outputs.getSinkRowCount());
+            .setWrittenRowCount(outputs.getSinks().getRowCount());
     fragment.addMergedRows(current);
     intake = current.build();
   }
@@ -224,7 +224,7 @@ final class StreamTask {
         .addAllWarnings(execution.sourceControl().getPositionWarnings())
         .addAllScanCopies(scans.listCopies());
 
-    outputs.prepareCommits(snapshot);
+    outputs.getSinks().prepareCommits(snapshot);
     snapshot.setMergedRowCount(Math.min(fragment.getFlushedKeyCount(), snapshot.getSinkRowCount()));
     input.addToSnapshot(snapshot);
     snapshot

@@ -40,6 +40,7 @@ record CommitReader(TableStream table, TableHistory history) {
             });
     // After the reads, so that they cannot have been of another table at the same path.
     verifyVersion(start);
+    end.setByteCount(changes.computeByteCount());
     end.setTimeMillis(
         nextCommit
             .map(

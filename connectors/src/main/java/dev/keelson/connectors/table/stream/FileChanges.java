@@ -23,6 +23,8 @@ import java.util.function.UnaryOperator;
  * readers may therefore emit its parts in any order.
  */
 final class FileChanges {
+  private static final long MIN_BYTES_PER_ROW = 4;
+
   /**
    * The rows of {@code added} minus those of {@code removed}. If both are present, they have one
    * path and differ in their deletion vectors.
@@ -76,6 +78,22 @@ final class FileChanges {
       compactedUris.addAll(movedUris);
     }
     return true;
+  }
+
+  /** Returns the size of the files that are inserted or deleted whole. */
+  long computeByteCount() {
+    return listChanges().stream()
+        .filter(change -> change.added().isEmpty() || change.removed().isEmpty())
+        .mapToLong(change -> estimateByteCount(change.added().or(change::removed).orElseThrow()))
+        .sum();
+  }
+
+  /**
+   * Returns the size of {@code file}, or more if its rows compress so well that it understates the
+   * work.
+   */
+  static long estimateByteCount(TableFile file) {
+    return Math.max(file.getSize(), MIN_BYTES_PER_ROW * file.findRowCount().orElse(0));
   }
 
   /** Returns the changes in an order that depends only on the commits. */

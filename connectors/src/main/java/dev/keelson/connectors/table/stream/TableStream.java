@@ -18,6 +18,7 @@ import dev.keelson.storage.ObjectUris;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 
 /**
@@ -47,10 +48,14 @@ public record TableStream(
   public VersionRange resolveStartRange() {
     String pinName = ObjectUris.resolveCanonicalUri(format.getTableUri());
     context.pins().beginRead(pinName);
-    long number = latestVersion.get().getVersion();
+    TableSnapshot snapshot = latestVersion.get();
+    long number = snapshot.getVersion();
+    LongAdder byteCount = new LongAdder();
+    snapshot.forEachFile(file -> byteCount.add(FileChanges.estimateByteCount(file)));
     SourceVersion.Builder version =
         SourceVersion.newBuilder()
             .setNumber(number)
+            .setByteCount(byteCount.sum())
             .setTimeMillis(
                 context.pins().findOldestPinMillis(pinName).orElseGet(System::currentTimeMillis));
     format

@@ -9,6 +9,7 @@ import dev.keelson.execution.hash.GroupTable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Adds and removes the trailing weight column of a changing relation; see {@code stream.proto}. */
 public final class Changes {
@@ -35,6 +36,23 @@ public final class Changes {
 
   public static long[] getWeights(RowBatch changes) {
     return changes.getLongColumn(changes.getColumnCount() - 1).getValues();
+  }
+
+  public static boolean hasDeletions(RowBatch changes) {
+    long[] weights = getWeights(changes);
+    long signs = 0;
+    for (int row = 0; row < changes.getRowCount(); row++) {
+      signs |= weights[row];
+    }
+    return signs < 0;
+  }
+
+  /** Returns the changes that have {@code weight}. */
+  public static RowBatch selectRows(RowBatch changes, long weight) {
+    long[] weights = getWeights(changes);
+    int[] rowIndexes =
+        IntStream.range(0, changes.getRowCount()).filter(row -> weights[row] == weight).toArray();
+    return changes.gather(rowIndexes, 0, rowIndexes.length);
   }
 
   /** Returns whether two rows of the same types are equal. NULL equals NULL. */

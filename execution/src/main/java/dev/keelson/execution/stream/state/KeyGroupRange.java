@@ -50,6 +50,21 @@ public record KeyGroupRange(int start, int end) {
     return keyGroup >= start && keyGroup < end;
   }
 
+  /**
+   * Sets each of {@code partIndexes} to the one of {@code partCount} consecutive parts of the range
+   * that has its hash.
+   */
+  public void divideHashes(long[] hashes, int partCount, int[] partIndexes) {
+    long firstHash = getFirstHash();
+    long scale = ((long) partCount << (KEY_GROUP_BITS + Short.SIZE)) / getGroupCount();
+    for (int index = 0; index < partIndexes.length; index++) {
+      partIndexes[index] =
+          (int)
+              ((((hashes[index] - firstHash) >>> Integer.SIZE) * scale)
+                  >>> (Integer.SIZE + Short.SIZE));
+    }
+  }
+
   boolean isEmpty() {
     return start >= end;
   }
