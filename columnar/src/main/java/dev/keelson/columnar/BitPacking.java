@@ -21,7 +21,7 @@ public final class BitPacking {
   /** This many values take a whole number of bytes. */
   private static final int GROUP_VALUE_COUNT = 8;
 
-  private static final VectorWarmUp VECTOR_WARM_UP =
+  static final VectorWarmUp VECTOR_WARM_UP =
       new VectorWarmUp(1_000_000_000, 512, BitPacking::createVectorSampleCall);
 
   private BitPacking() {}
@@ -175,6 +175,64 @@ public final class BitPacking {
     }
   }
 
+  /** Copies to {@code target} the elements of {@code source[0..count)} whose flag is set. */
+  public static void copyFlaggedValues(boolean[] flags, int count, long[] source, long[] target) {
+    int row = 0;
+    if (usesVectors(count)) {
+      for (; row <= count - Long.SIZE; row += Long.SIZE) {
+        for (long word = VectorBitPacking.packFlags(flags, row); word != 0; word &= word - 1) {
+          int index = row + Long.numberOfTrailingZeros(word);
+          target[index] = source[index];
+        }
+      }
+    }
+    for (; row < count; row++) {
+      target[row] ^= (target[row] ^ source[row]) & -(flags[row] ? 1 : 0);
+    }
+  }
+
+  /** Stores the indexes at which {@code conditions[0..count)} is 1, and returns their number. */
+  public static int listTrueRows(long[] conditions, int count, int[] rowIndexes) {
+    int row = 0;
+    int trueCount = 0;
+    if (usesVectors(count)) {
+      for (; row <= count - Long.SIZE; row += Long.SIZE) {
+        long word = VectorBitPacking.findEqualValues(conditions, row, 1);
+        if (word == -1) {
+          for (int index = 0; index < Long.SIZE; index++) {
+            rowIndexes[trueCount + index] = row + index;
+          }
+          trueCount += Long.SIZE;
+          continue;
+        }
+        for (; word != 0; word &= word - 1) {
+          rowIndexes[trueCount++] = row + Long.numberOfTrailingZeros(word);
+        }
+      }
+    }
+    for (; row < count; row++) {
+      rowIndexes[trueCount] = row;
+      trueCount += (int) conditions[row];
+    }
+    return trueCount;
+  }
+
+  /** Sets each of {@code flags[start..end)} to whether its element of {@code values} is equal. */
+  public static void flagEqualValues(
+      long[] values, long value, int start, int end, boolean[] flags) {
+    int row = start;
+    if (usesVectors(end - start)) {
+      for (; row <= end - Long.SIZE; row += Long.SIZE) {
+        VectorBitPacking.unpackFlags(
+            VectorBitPacking.findEqualValues(values, row, value), flags, row);
+      }
+    }
+    for (; row < end; row++) {
+      long difference = values[row] ^ value;
+      flags[row] = ((difference - 1) & ~difference) >>> (Long.SIZE - 1) != 0;
+    }
+  }
+
   /**
    * Returns whether {@code count} values are converted with vectors, which is several times faster.
    */
@@ -186,7 +244,9 @@ public final class BitPacking {
     long[] values = new long[16];
     byte[] bytes = new byte[4 * PADDING_BYTES];
     boolean[] flags = new boolean[Long.SIZE];
+    long[] flagValues = new long[Long.SIZE];
     return () -> {
+      flagValues[0] = VectorBitPacking.findEqualValues(flagValues, 0, 0);
       VectorBitPacking.findRange(values, 0, values.length, values);
       VectorBitPacking.packLongs(values, 0, values.length, 0, 3, bytes, 0);
       VectorBitPacking.packLongs(values, 0, values.length, 0, 20, bytes, 0);

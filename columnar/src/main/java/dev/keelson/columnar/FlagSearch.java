@@ -3,7 +3,7 @@ package dev.keelson.columnar;
 import java.util.Arrays;
 
 /** Lists the rows whose NULL flag has a given value. */
-final class FlagSearch {
+public final class FlagSearch {
   private static final int CHUNK_LENGTH = 1024;
 
   /** A vectorized search for the next match costs as much as testing this many flags. */
@@ -18,7 +18,7 @@ final class FlagSearch {
 
   private FlagSearch() {}
 
-  static boolean containsTrue(boolean[] flags) {
+  public static boolean containsTrue(boolean[] flags) {
     for (int start = 0; start < flags.length; start += CHUNK_LENGTH) {
       int length = Math.min(CHUNK_LENGTH, flags.length - start);
       if (Arrays.mismatch(flags, start, start + length, ALL_FALSE, 0, length) >= 0) {

@@ -257,7 +257,7 @@ record PackedField(long base, IntegerUnit unit, int width, boolean isNullable) {
     boolean needsDecoding = isNullable || unit != IntegerUnit.ONE;
     loadBits(rows, bitOffset, needsDecoding ? 0 : base, start, end, values);
     if (isNullable && nulls != null) {
-      findNulls(values, getMask(), start, end, nulls);
+      BitPacking.flagEqualValues(values, getMask(), start, end, nulls);
     }
     if (needsDecoding) {
       decodeValues(values, base, unit.size, getMaxCode() + 1, start, end);
@@ -319,12 +319,6 @@ record PackedField(long base, IntegerUnit unit, int width, boolean isNullable) {
     int nextShift = Long.SIZE - shift;
     for (int row = start; row < end; row++) {
       values[row] = (((words[row] >>> shift) | (nextWords[row] << nextShift)) & mask) + addend;
-    }
-  }
-
-  private static void findNulls(long[] codes, long nullCode, int start, int end, boolean[] nulls) {
-    for (int row = start; row < end; row++) {
-      nulls[row] = codes[row] == nullCode;
     }
   }
 

@@ -41,13 +41,16 @@ final class RunLengthCodec {
    * Writes {@code values[offset..offset + count)}, unless most of them differ from the previous.
    */
   boolean tryWriteRuns(long[] values, int offset, int count, ByteWriter output) {
-    // Counting costs little beside the search, and ends it early for a column without runs.
-    int runCount = countRuns(values, offset, count);
+    // The first rows end the search early for a column without runs.
+    int sampleCount = Math.min(count, SAMPLE_ROW_COUNT);
+    reserveRuns(count);
+    if (findRunEnds(values, offset, sampleCount, runLengths) > sampleCount * 3 / 4) {
+      return false;
+    }
+    int runCount = findRunEnds(values, offset, count, runLengths);
     if (runCount > count / 2) {
       return false;
     }
-    reserveRuns(runCount);
-    findRunEnds(values, offset, count, runLengths);
     for (int run = 0, start = 0; run < runCount; run++) {
       int end = (int) runLengths[run];
       runValues[run] = values[offset + start];
@@ -60,17 +63,8 @@ final class RunLengthCodec {
     return true;
   }
 
-  private static int countRuns(long[] values, int offset, int count) {
-    long runCount = 1;
-    for (int row = offset + 1; row < offset + count; row++) {
-      long difference = values[row] ^ values[row - 1];
-      runCount += (difference | -difference) >>> (Long.SIZE - 1);
-    }
-    return (int) runCount;
-  }
-
-  /** A loop per run would mispredict its end. */
-  private static void findRunEnds(long[] values, int offset, int count, long[] ends) {
+  /** Returns the number of runs. A loop per run would mispredict its end. */
+  private static int findRunEnds(long[] values, int offset, int count, long[] ends) {
     int run = 0;
     for (int index = 1; index < count; index++) {
       long difference = values[offset + index] ^ values[offset + index - 1];
@@ -78,6 +72,7 @@ final class RunLengthCodec {
       run += (int) ((difference | -difference) >>> (Long.SIZE - 1));
     }
     ends[run] = count;
+    return run + 1;
   }
 
   void readRuns(ByteReader input, long[] values, int offset, int count) {

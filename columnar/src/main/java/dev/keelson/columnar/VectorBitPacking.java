@@ -134,6 +134,17 @@ final class VectorBitPacking {
     return groupCount * LANE_COUNT;
   }
 
+  /**
+   * Returns a bit for each of the 64 values from {@code offset}, set if it equals {@code value}.
+   */
+  static long findEqualValues(long[] values, int offset, long value) {
+    long word = 0;
+    for (int lane = 0; lane < Long.SIZE; lane += LANE_COUNT) {
+      word |= LongVector.fromArray(LONGS, values, offset + lane).eq(value).toLong() << lane;
+    }
+    return word;
+  }
+
   static long packFlags(boolean[] flags, int offset) {
     return VectorMask.fromArray(BYTES, flags, offset).toLong();
   }

@@ -1,6 +1,7 @@
 package dev.keelson.execution;
 
 import dev.keelson.columnar.ArrayArena;
+import dev.keelson.columnar.BitPacking;
 import dev.keelson.columnar.BytesColumn;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.ColumnBuilder;
@@ -71,20 +72,18 @@ public final class NullMasks {
     }
   }
 
-  private static void invertConditions(long[] conditions, boolean[] flags) {
-    for (int row = 0; row < flags.length; row++) {
-      flags[row] = (~conditions[row] & 1) != 0;
+  private static void addFlags(boolean[] source, boolean[] target) {
+    for (int row = 0; row < target.length; row++) {
+      target[row] |= source[row];
     }
   }
 
   private static boolean[] computeNulls(Column column, long[] conditions) {
     boolean[] nulls = new boolean[column.getRowCount()];
-    if (column.getNulls() == null) {
-      invertConditions(conditions, nulls);
-      return nulls;
-    }
-    for (int row = 0; row < nulls.length; row++) {
-      nulls[row] = ((int) conditions[row] & (column.isNull(row) ? 0 : 1)) == 0;
+    BitPacking.flagEqualValues(conditions, 0, 0, nulls.length, nulls);
+    boolean[] columnNulls = column.getNulls();
+    if (columnNulls != null) {
+      addFlags(columnNulls, nulls);
     }
     return nulls;
   }

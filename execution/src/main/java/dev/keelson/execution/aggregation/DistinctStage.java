@@ -94,6 +94,8 @@ final class DistinctStage implements CallStage {
                   callIndex -> table.addArguments(callIndex, groupIndexes, values)));
       if (valuesByGroup.getRetainedBytes() <= 2 * AggregationTable.ALWAYS_REUSED_BYTES) {
         valuesByGroup.clear();
+        reservation.resize(
+            Math.min(reservation.getReservedBytes(), 2 * valuesByGroup.getRetainedBytes()));
         groupTable = null;
       } else {
         releaseValues();

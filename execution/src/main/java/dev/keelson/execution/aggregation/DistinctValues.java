@@ -98,12 +98,9 @@ final class DistinctValues {
     }
   }
 
-  /** Removes the values and keeps the capacity. */
+  /** Removes the values that {@link #emitValues} has emitted, and keeps the capacity. */
   void clear() {
     pairs.clear();
-    if (firstRuns != null) {
-      firstRuns.clear();
-    }
   }
 
   long getRetainedBytes() {

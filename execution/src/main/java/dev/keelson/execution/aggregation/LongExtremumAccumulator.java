@@ -27,10 +27,15 @@ final class LongExtremumAccumulator implements SingleValueAccumulator {
 
   @Override
   public void ensureCapacity(int groupCount) {
+    reserveCapacity(groupCount);
+    valueFlags.ensureCapacity(groupCount);
+  }
+
+  @Override
+  public void reserveCapacity(int groupCount) {
     int previousLength = keys.length;
     keys = ArrayGrowth.ensureLength(keys, groupCount);
     Arrays.fill(keys, previousLength, keys.length, Long.MIN_VALUE);
-    valueFlags.ensureCapacity(groupCount);
   }
 
   /** Maps floating-point bits to an integer of the same order. It is its own inverse. */

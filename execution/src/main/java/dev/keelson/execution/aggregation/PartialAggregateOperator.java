@@ -12,6 +12,7 @@ import dev.keelson.protocol.plan.AggregateCall;
 import dev.keelson.protocol.plan.AggregateNode;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A partial step of an aggregation. It emits its states whenever its table is full, or passes rows
@@ -21,6 +22,7 @@ public final class PartialAggregateOperator implements Operator {
   /** A table of over this fraction of the task's memory could make the next pass spill. */
   private static final int RETAINED_TABLE_DIVISOR = 4;
 
+  private final AggregateNode node;
   private final PartialAggregationPolicy policy;
   private final boolean mergesStates;
   private final int[] keyColumns;
@@ -31,6 +33,10 @@ public final class PartialAggregateOperator implements Operator {
   private final OperatorContext context;
   private final BatchConsumer output;
   private AggregationTable table;
+
+  /** If it exists, it has all rows of the current table, and {@link #table} has none. */
+  private @Nullable PackedSumAggregation packedSums;
+
   private long tableRowCount;
 
   public PartialAggregateOperator(
@@ -38,12 +44,16 @@ public final class PartialAggregateOperator implements Operator {
       List<DataType> inputTypes,
       OperatorContext context,
       BatchConsumer output) {
+    this.node = node;
     this.mergesStates = node.getStep() == AggregateNode.Step.PARTIAL_MERGE;
     this.keyColumns = ColumnIndexes.toArray(node.getKeyColumnsList());
     this.keyTypes = ColumnIndexes.selectTypes(inputTypes, keyColumns);
     this.calls = node.getCallsList();
     this.reservation = context.createReservation("Partial aggregation");
     this.policy = new PartialAggregationPolicy(node, reservation);
+    if (!PackedSumAggregation.isSupported(node, keyTypes)) {
+      policy.rejectPackedSums();
+    }
     this.table = new AggregationTable(keyTypes, calls, policy.getExpectedGroupCount());
     this.context = context;
     this.output = output;
@@ -64,6 +74,33 @@ public final class PartialAggregateOperator implements Operator {
       output.addBatch(mergesStates ? batch : createRowStates(keys, batch));
       return;
     }
+    if (!tryAddPackedSums(batch)) {
+      addToTable(keys, batch);
+    }
+    tableRowCount += batch.getRowCount();
+    long byteCount = getTableBytes();
+    boolean exceedsMemory = !reservation.tryResize(byteCount);
+    if (policy.shouldEmitTable(tableRowCount, getGroupCount(), byteCount, exceedsMemory)) {
+      emitTable(!exceedsMemory && policy.usesSmallTables());
+    }
+  }
+
+  private boolean tryAddPackedSums(RowBatch batch) {
+    if (tableRowCount == 0 && policy.prefersPackedSums()) {
+      packedSums = new PackedSumAggregation(node, keyTypes, policy.getExpectedGroupCount(), output);
+    }
+    if (packedSums == null) {
+      return false;
+    }
+    if (packedSums.tryAddBatch(batch)) {
+      return true;
+    }
+    policy.rejectPackedSums();
+    emitTable(false);
+    return false;
+  }
+
+  private void addToTable(RowBatch keys, RowBatch batch) {
     if (mergesStates) {
       table.addStates(batch);
     } else {
@@ -72,13 +109,15 @@ public final class PartialAggregateOperator implements Operator {
         table.addSelectedArguments(index, arguments.get(index).selectArguments(batch));
       }
     }
-    tableRowCount += batch.getRowCount();
     policy.observeGroups(table.getSelectedGroups(), batch.getRowCount(), table.getGroupCount());
-    long byteCount = table.getRetainedBytes();
-    boolean exceedsMemory = !reservation.tryResize(byteCount);
-    if (policy.shouldEmitTable(tableRowCount, table.getGroupCount(), byteCount, exceedsMemory)) {
-      emitTable(!exceedsMemory && policy.usesSmallTables());
-    }
+  }
+
+  private int getGroupCount() {
+    return packedSums == null ? table.getGroupCount() : packedSums.getGroupCount();
+  }
+
+  private long getTableBytes() {
+    return packedSums == null ? table.getRetainedBytes() : packedSums.getRetainedBytes();
   }
 
   private RowBatch createRowStates(RowBatch keys, RowBatch batch) {
@@ -91,7 +130,7 @@ public final class PartialAggregateOperator implements Operator {
 
   @Override
   public void finishInput(int inputIndex) {
-    policy.finishTask(tableRowCount, table.getGroupCount(), table.getRetainedBytes());
+    policy.finishTask(tableRowCount, getGroupCount(), getTableBytes());
     flushOutput();
   }
 
@@ -110,9 +149,15 @@ public final class PartialAggregateOperator implements Operator {
   }
 
   private void emitTable(boolean keepsCapacity) {
-    table.emitGroups(false, RowBatch.TARGET_ROW_COUNT, output);
+    PackedSumAggregation sums = packedSums;
+    packedSums = null;
+    if (sums == null) {
+      table.emitGroups(false, RowBatch.TARGET_ROW_COUNT, output);
+    } else {
+      sums.emitGroups();
+    }
     tableRowCount = 0;
-    if (!keepsCapacity || !table.tryClear()) {
+    if (!keepsCapacity || sums != null || !table.tryClear()) {
       table = new AggregationTable(keyTypes, calls, policy.getExpectedGroupCount());
       reservation.resize(0);
     }

@@ -54,6 +54,8 @@ final class PartialAggregationPolicy {
       long rowCountUntilRetry,
       int failedSampleCount,
       boolean mayHaveCycles,
+      boolean hasDistantRepeats,
+      boolean allowsPackedSums,
       TableSize onlyTable) {}
 
   /** The final size of a table that received all rows of a task. */
@@ -77,6 +79,8 @@ final class PartialAggregationPolicy {
   /** Whether rows have returned to a group of the table that a small table would have emitted. */
   private boolean hasDistantRepeats;
 
+  private boolean allowsPackedSums = true;
+
   PartialAggregationPolicy(AggregateNode node, MemoryReservation reservation) {
     this.node = node;
     Outcome outcome = LAST_OUTCOMES.get(node);
@@ -85,6 +89,8 @@ final class PartialAggregationPolicy {
       rowCountUntilRetry = outcome.rowCountUntilRetry();
       failedSampleCount = outcome.failedSampleCount();
       mayHaveCycles = outcome.mayHaveCycles();
+      hasDistantRepeats = outcome.hasDistantRepeats();
+      allowsPackedSums = outcome.allowsPackedSums();
       if (outcome.onlyTable().groupCount() >= RowBatch.TARGET_ROW_COUNT
           && reservation.tryResize(outcome.onlyTable().byteCount())) {
         expectedSize = outcome.onlyTable();
@@ -103,7 +109,15 @@ final class PartialAggregationPolicy {
             ? new TableSize(groupCount, byteCount)
             : TableSize.NONE;
     LAST_OUTCOMES.put(
-        node, new Outcome(mode, rowCountUntilRetry, failedSampleCount, mayHaveCycles, onlyTable));
+        node,
+        new Outcome(
+            mode,
+            rowCountUntilRetry,
+            failedSampleCount,
+            mayHaveCycles,
+            hasDistantRepeats,
+            allowsPackedSums,
+            onlyTable));
   }
 
   void observeGroups(int[] groupIndexes, int rowCount, int groupCount) {
@@ -117,6 +131,19 @@ final class PartialAggregationPolicy {
       signs |= groupIndexes[row] - minRecentGroup;
     }
     hasDistantRepeats = signs < 0;
+  }
+
+  /**
+   * Returns whether the next table should be a {@link PackedSumAggregation}. That cannot observe
+   * the distance between repeated keys, so an earlier table must have shown that it is large.
+   */
+  boolean prefersPackedSums() {
+    return allowsPackedSums && mode == Mode.LARGE_TABLE && hasDistantRepeats;
+  }
+
+  /** Records that the stage's calls or values do not suit a {@link PackedSumAggregation}. */
+  void rejectPackedSums() {
+    allowsPackedSums = false;
   }
 
   boolean usesSmallTables() {
@@ -198,5 +225,6 @@ final class PartialAggregationPolicy {
       rowCountUntilRetry = RETRY_FACTOR * triedRowCount;
     }
     mode = newMode;
+    hasDistantRepeats = false;
   }
 }

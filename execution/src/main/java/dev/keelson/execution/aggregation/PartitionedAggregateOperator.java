@@ -1,5 +1,6 @@
 package dev.keelson.execution.aggregation;
 
+import com.google.common.collect.MapMaker;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.ColumnLayout;
 import dev.keelson.columnar.DataType;
@@ -19,6 +20,7 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -62,6 +64,16 @@ final class PartitionedAggregateOperator implements Operator {
     /** For DISTINCT and ordered calls, whose state grows with the rows of a group. */
     static final DirectLimits GROWING_STATE = new DirectLimits(1 << 12, 64);
   }
+
+  /** Bounds the table that a small task allocates in vain after a large one. */
+  private static final int MAX_EXPECTED_GROUP_COUNT = 1 << 18;
+
+  /**
+   * The final size of the direct operator's table in the previous task, for which the next one is
+   * sized. The tasks of a stage on one worker have the same node, which is compared by identity.
+   */
+  private static final Map<AggregateNode, Integer> LAST_DIRECT_GROUP_COUNTS =
+      new MapMaker().weakKeys().makeMap();
 
   private final AggregateNode node;
   private final List<DataType> inputTypes;
@@ -260,7 +272,12 @@ final class PartitionedAggregateOperator implements Operator {
   }
 
   private AggregateOperator startDirectOperator() {
-    AggregateOperator operator = createOperator(rowCount);
+    int lastGroupCount = LAST_DIRECT_GROUP_COUNTS.getOrDefault(node, 0);
+    AggregateOperator operator =
+        lastGroupCount > 2 * BUCKET_ROW_COUNT
+            ? new AggregateOperator(
+                node, inputTypes, lastGroupCount + lastGroupCount / 8, context, output)
+            : createOperator(rowCount);
     directOperator = operator;
     drainFirstBatches(batch -> operator.addBatch(0, batch));
     if (buckets != null) {
@@ -293,7 +310,10 @@ final class PartitionedAggregateOperator implements Operator {
         buckets.drainBuckets(BUCKET_ROW_COUNT, bucket -> aggregateBucket(bucket, operator));
       }
     } else {
-      (directOperator == null ? startDirectOperator() : directOperator).finishInput(0);
+      AggregateOperator operator = directOperator == null ? startDirectOperator() : directOperator;
+      LAST_DIRECT_GROUP_COUNTS.put(
+          node, Math.min(operator.getGroupCount(), MAX_EXPECTED_GROUP_COUNT));
+      operator.finishInput(0);
     }
     close();
   }

@@ -1,5 +1,7 @@
 package dev.keelson.execution.expression;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.keelson.columnar.ArrayArena;
 import dev.keelson.columnar.BytesColumn;
 import dev.keelson.columnar.Column;
@@ -12,6 +14,7 @@ import dev.keelson.execution.memory.BatchSizes;
 import java.time.DateTimeException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +41,9 @@ final class CallEvaluator extends Evaluator {
 
   /** One row per entry of {@code dictionary}, then the result for NULL. */
   private @Nullable Column entryResults;
+
+  /** The same without the result for NULL, so that it usually has no NULL flags to gather. */
+  private @Nullable Column valueResults;
 
   CallEvaluator(
       String functionName,
@@ -80,8 +86,9 @@ final class CallEvaluator extends Evaluator {
       int[] entryIndexes = column.getEntryIndexes();
       Column results = entryIndexes == null ? null : findEntryResults(column);
       if (entryIndexes != null && results != null) {
-        return results.gather(
-            redirectNulls(column, entryIndexes), 0, column.getRowCount(), scope.getArena());
+        Column usedResults = column.getNulls() == null ? valueResults : results;
+        return requireNonNull(usedResults)
+            .gather(redirectNulls(column, entryIndexes), 0, column.getRowCount(), scope.getArena());
       }
     }
     Column[] arguments = new Column[operands.length];
@@ -135,6 +142,8 @@ final class CallEvaluator extends Evaluator {
             <= BatchSizes.limitRowCount(MAX_DICTIONARY_ENTRY_COUNT, resultBytesPerRow)) {
       try {
         entryResults = computeEntryResults(column);
+        int entryCount = column.getEntryCount();
+        valueResults = entryResults.gather(IntStream.range(0, entryCount).toArray(), 0, entryCount);
       } catch (KeelsonException _) {
         // The failing entry may be unreferenced, so only evaluation per row can decide.
         dictionaryRowCount = Long.MIN_VALUE;

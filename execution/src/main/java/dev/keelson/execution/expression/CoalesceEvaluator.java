@@ -1,6 +1,7 @@
 package dev.keelson.execution.expression;
 
 import dev.keelson.columnar.ArrayArena;
+import dev.keelson.columnar.BitPacking;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.LongColumn;
@@ -53,9 +54,8 @@ final class CoalesceEvaluator extends Evaluator {
     int rowCount = column.getRowCount();
     long[] input = column.getValues();
     long[] values = arena.allocateLongs(rowCount);
-    for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-      values[rowIndex] = input[rowIndex] | (replacements[rowIndex] * (nulls[rowIndex] ? 1 : 0));
-    }
+    System.arraycopy(input, 0, values, 0, rowCount);
+    BitPacking.copyFlaggedValues(nulls, rowCount, replacements, values);
     return new LongColumn(rowCount, values, null);
   }
 }

@@ -1,5 +1,6 @@
 package dev.keelson.execution.expression;
 
+import dev.keelson.columnar.BitPacking;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.LongColumn;
 import java.util.Arrays;
@@ -104,10 +105,7 @@ final class Selection {
     long[] flags = ((LongColumn) condition.column()).getValues();
     int keptCount = 0;
     if (!isMaterialized) {
-      for (int rowIndex = 0; rowIndex < count; rowIndex++) {
-        rowIndexes[keptCount] = rowIndex;
-        keptCount += (int) flags[rowIndex];
-      }
+      keptCount = BitPacking.listTrueRows(flags, count, rowIndexes);
       isMaterialized = true;
     } else {
       boolean isDense = condition.isDense();

@@ -33,6 +33,9 @@ public final class DenseKeySet implements KeyLookup {
 
   private int groupCount;
 
+  /** The smallest key, if the keys are consecutive as generated identifiers are, or else -1. */
+  private int firstConsecutiveKey = -1;
+
   /** Creates an empty set for bounds that are {@link #isSuitable suitable}. */
   public DenseKeySet(RowBounds bounds) {
     schema = new KeySchema(bounds.getTypes());
@@ -77,12 +80,22 @@ public final class DenseKeySet implements KeyLookup {
   /** Completes the set. */
   public void rankKeys() {
     long keyCount = 0;
+    int firstBlock = 0;
+    int lastBlock = 0;
     for (int index = 0; index < blocks.length; index++) {
       long bits = blocks[index];
       blocks[index] = keyCount << Integer.SIZE | bits;
+      firstBlock = keyCount == 0 ? index : firstBlock;
+      lastBlock = bits == 0 ? lastBlock : index;
       keyCount += Long.bitCount(bits);
     }
     groupCount = (int) keyCount;
+    long firstKey =
+        ((long) firstBlock << BLOCK_SHIFT)
+            + Integer.numberOfTrailingZeros((int) blocks[firstBlock]);
+    long endKey =
+        ((lastBlock + 1L) << BLOCK_SHIFT) - Integer.numberOfLeadingZeros((int) blocks[lastBlock]);
+    firstConsecutiveKey = keyCount > 0 && endKey - firstKey == keyCount ? (int) firstKey : -1;
   }
 
   /** Returns the rank of {@code key}, which belongs to {@code block}, or -1 if it is absent. */
@@ -105,13 +118,29 @@ public final class DenseKeySet implements KeyLookup {
       int rowCount = keys.getRowCount();
       KeyComponent[] components = keyEncoder.encodeKeys(keys, false);
       boolean isPacked = batch.packKeys(layout, components, rowCount);
-      long[] loadedBlocks = batch.getProbe().getLoadedWords();
-      loadBlocks(blocks, batch.getWords()[0], rowCount, loadedBlocks);
-      findRanks(loadedBlocks, batch.getWords()[0], rowCount, groupIndexes);
+      long[] words = batch.getWords()[0];
+      if (firstConsecutiveKey >= 0) {
+        findOffsets(words, rowCount, firstConsecutiveKey, groupCount, groupIndexes);
+      } else {
+        long[] loadedBlocks = batch.getProbe().getLoadedWords();
+        int[] ranks = batch.compressRuns(groupIndexes);
+        loadBlocks(blocks, words, batch.getKeyCount(), loadedBlocks);
+        findRanks(loadedBlocks, words, batch.getKeyCount(), ranks);
+        batch.expandRuns(groupIndexes);
+      }
       if (!isPacked) {
         layout.rejectUnpackableRows(components, rowCount, groupIndexes);
       }
     };
+  }
+
+  /** Sets each offset from {@code firstKey}, or -1 if it is outside {@code [0, keyCount)}. */
+  private static void findOffsets(
+      long[] keys, int rowCount, int firstKey, int keyCount, int[] offsets) {
+    for (int row = 0; row < rowCount; row++) {
+      int offset = (int) keys[row] - firstKey;
+      offsets[row] = offset | ((offset | (keyCount - 1 - offset)) >> 31);
+    }
   }
 
   private static void loadBlocks(long[] blocks, long[] keys, int rowCount, long[] loadedBlocks) {

@@ -46,6 +46,10 @@ final class KeyBatch {
     }
     keyIndexes = ArrayGrowth.ensureLength(keyIndexes, rowCount);
     keyGroups = ArrayGrowth.ensureLength(keyGroups, rowCount);
+    if (words.length == 1) {
+      keyCount = compressSingleWords(words[0], rowCount, keyIndexes);
+      return keyCount < rowCount ? keyGroups : groupIndexes;
+    }
     long[] differences = probe.getLoadedWords();
     Arrays.fill(differences, 0, rowCount, 0);
     for (long[] values : words) {
@@ -77,6 +81,20 @@ final class KeyBatch {
 
   private static int toBit(long value) {
     return (int) ((value | -value) >>> 63);
+  }
+
+  /** Keeps one of each run of {@code values}, numbers the runs, and returns their count. */
+  private static int compressSingleWords(long[] values, int rowCount, int[] runIndexes) {
+    int runIndex = 0;
+    long previous = values[0];
+    for (int row = 0; row < rowCount; row++) {
+      long value = values[row];
+      runIndex += toBit(value ^ previous);
+      previous = value;
+      values[runIndex] = value;
+      runIndexes[row] = runIndex;
+    }
+    return runIndex + 1;
   }
 
   private static void addDifferences(long[] values, int rowCount, long[] differences) {

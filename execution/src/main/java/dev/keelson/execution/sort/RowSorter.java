@@ -25,6 +25,11 @@ public final class RowSorter {
   static final int BYTES_PER_ROW = Integer.BYTES + 2 * Long.BYTES;
 
   private static final int MAX_PREFIX_BITS = 4 * RadixSort.MAX_DIGIT_BITS;
+
+  /** Resolving a tie costs about as much as a radix pass over this many rows. */
+  private static final int ROWS_PER_TIE = 12;
+
+  private static final int BATCHES_PER_REVIEW = 8;
   private static final int MAX_INSERTION_SORT_COUNT = 8;
 
   /** Rows that are equal before {@code position}. */
@@ -36,6 +41,10 @@ public final class RowSorter {
   /** Not recursion, whose depth would grow with the length of the keys. */
   private final Deque<Range> pendingRanges = new ArrayDeque<>();
 
+  /** The prefix length for all rows of a batch, which is learned from the previous batches. */
+  private int firstPrefixBits = MAX_PREFIX_BITS;
+
+  private int sortedBatchCount;
   private int[] rows = {};
   private long[] prefixes = {};
   private long[] words = {};
@@ -83,7 +92,10 @@ public final class RowSorter {
     int from = range.from();
     int to = range.to();
     int indexBits = Integer.SIZE - Integer.numberOfLeadingZeros(batch.getRowCount() - 1);
-    int maxBits = Math.min(MAX_PREFIX_BITS, Long.SIZE - 1 - indexBits);
+    boolean isFirstRange =
+        to - from == batch.getRowCount() && range.position().equals(KeyWords.Position.FIRST);
+    int maxBits =
+        Math.min(isFirstRange ? firstPrefixBits : MAX_PREFIX_BITS, Long.SIZE - 1 - indexBits);
     int usedBits = 0;
     Arrays.fill(prefixes, from, to, 0);
     KeyWords.Position position = range.position();
@@ -103,10 +115,41 @@ public final class RowSorter {
       radixSort.sortValues(
           prefixes, words, from, to, indexBits, indexBits + Math.min(usedBits, maxBits));
       extractRowIndexes(from, to, indexBits);
+      if (isFirstRange && sortedBatchCount++ % BATCHES_PER_REVIEW == 0) {
+        adaptPrefixBits(to, indexBits, Math.min(usedBits, maxBits));
+      }
     }
     if (!keyWords.isEnd(position)) {
       findTies(batch, from, to, indexBits, position);
     }
+  }
+
+  /**
+   * Gives the next batch one radix pass less if this batch's last digit resolved few ties, and one
+   * more if many ties remain.
+   */
+  private void adaptPrefixBits(int rowCount, int indexBits, int prefixBits) {
+    int shorterBits = (prefixBits - 1) / RadixSort.MAX_DIGIT_BITS * RadixSort.MAX_DIGIT_BITS;
+    long tieCounts = countTies(prefixes, rowCount, indexBits, prefixBits - shorterBits);
+    if (shorterBits > 0 && (tieCounts >>> Integer.SIZE) < rowCount / (2 * ROWS_PER_TIE)) {
+      firstPrefixBits = shorterBits;
+    } else if ((int) tieCounts > rowCount / ROWS_PER_TIE) {
+      firstPrefixBits = Math.min(MAX_PREFIX_BITS, firstPrefixBits + RadixSort.MAX_DIGIT_BITS);
+    }
+  }
+
+  /**
+   * Counts the prefixes that equal their predecessor. The low half of the result has that count,
+   * and the high half has the count without the last {@code droppedBits} bits of each prefix.
+   */
+  private static long countTies(long[] prefixes, int count, int indexBits, int droppedBits) {
+    long tieCounts = 0;
+    for (int index = 1; index < count; index++) {
+      long difference = (prefixes[index] ^ prefixes[index - 1]) >>> indexBits;
+      tieCounts +=
+          ((difference - 1) >>> 63) + (((difference >>> droppedBits) - 1) >>> 63 << Integer.SIZE);
+    }
+    return tieCounts;
   }
 
   /** Appends at most {@code freeBits} leading bits of each word; returns the words' bit count. */

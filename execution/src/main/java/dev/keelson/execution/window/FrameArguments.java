@@ -3,18 +3,22 @@ package dev.keelson.execution.window;
 import dev.keelson.columnar.ColumnBuilder;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.execution.ColumnIndexes;
+import dev.keelson.execution.aggregation.Accumulator;
+import dev.keelson.execution.aggregation.Accumulators;
 import dev.keelson.execution.aggregation.CallArguments;
 import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.AggregateCall;
 import dev.keelson.protocol.plan.SortKey;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** An aggregate call that is rebound to a batch of only the columns that it reads. */
 final class FrameArguments {
   private final int[] columnIndexes;
   private final AggregateCall call;
   private final CallArguments arguments;
+  private @Nullable Accumulator accumulator;
 
   FrameArguments(AggregateCall inputCall) {
     List<Integer> columns = new ArrayList<>(inputCall.getArgumentColumnsList());
@@ -42,6 +46,14 @@ final class FrameArguments {
 
   AggregateCall getCall() {
     return call;
+  }
+
+  /** Returns an accumulator without groups, which is valid until the next call. */
+  Accumulator acquireAccumulator() {
+    if (accumulator == null || !accumulator.tryClear()) {
+      accumulator = Accumulators.createAccumulator(call);
+    }
+    return accumulator;
   }
 
   ColumnBuilder createResultBuilder(int rowCount) {

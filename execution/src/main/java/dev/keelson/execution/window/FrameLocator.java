@@ -33,20 +33,23 @@ final class FrameLocator {
   FrameLocator(WindowCall call, List<SortKey> order, List<DataType> types, WindowRows window) {
     this.call = call;
     this.window = window;
-    boolean isPeerPartition = order.isEmpty() && call.getFrameUnit() != WindowCall.FrameUnit.ROWS;
-    FrameBound.Kind startKind = call.getFrameStart().getKind();
-    FrameBound.Kind endKind = call.getFrameEnd().getKind();
-    this.isWholePartition =
-        (startKind == FrameBound.Kind.UNBOUNDED_PRECEDING
-                || (isPeerPartition && startKind == FrameBound.Kind.CURRENT_ROW))
-            && (endKind == FrameBound.Kind.UNBOUNDED_FOLLOWING
-                || (isPeerPartition && endKind == FrameBound.Kind.CURRENT_ROW));
+    this.isWholePartition = isWholePartition(call, order);
     this.isMonotonic =
         Release.getByNumber(call.getFunction().getFormerRelease()).isBefore(Release.THIRD)
             || !(hasMonthOffset(call.getFrameStart()) || hasMonthOffset(call.getFrameEnd()))
             || types.get(order.getFirst().getColumnIndex()).equals(DataType.DATE);
     this.start = createBound(call.getFrameStart(), false, order, types);
     this.end = createBound(call.getFrameEnd(), true, order, types);
+  }
+
+  static boolean isWholePartition(WindowCall call, List<SortKey> order) {
+    boolean isPeerPartition = order.isEmpty() && call.getFrameUnit() != WindowCall.FrameUnit.ROWS;
+    FrameBound.Kind startKind = call.getFrameStart().getKind();
+    FrameBound.Kind endKind = call.getFrameEnd().getKind();
+    return (startKind == FrameBound.Kind.UNBOUNDED_PRECEDING
+            || (isPeerPartition && startKind == FrameBound.Kind.CURRENT_ROW))
+        && (endKind == FrameBound.Kind.UNBOUNDED_FOLLOWING
+            || (isPeerPartition && endKind == FrameBound.Kind.CURRENT_ROW));
   }
 
   private static boolean hasMonthOffset(FrameBound bound) {
@@ -83,6 +86,10 @@ final class FrameLocator {
   }
 
   boolean hasExclusion() {
+    return hasExclusion(call);
+  }
+
+  static boolean hasExclusion(WindowCall call) {
     return call.getExclusion() != WindowCall.Exclusion.EXCLUDE_NO_OTHER;
   }
 

@@ -3,11 +3,9 @@ package dev.keelson.execution.window;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.execution.aggregation.Accumulator;
-import dev.keelson.execution.aggregation.Accumulators;
 import dev.keelson.execution.hash.GroupTable;
 import dev.keelson.execution.sort.RowSet;
 import dev.keelson.execution.sort.SortedRows;
-import dev.keelson.protocol.plan.AggregateCall;
 import java.util.Arrays;
 
 /**
@@ -24,8 +22,8 @@ final class PartitionAggregate implements WindowFunction {
 
   private int carriedEnd;
 
-  PartitionAggregate(AggregateCall call, WindowRows window) {
-    this.arguments = new FrameArguments(call);
+  PartitionAggregate(FrameArguments arguments, WindowRows window) {
+    this.arguments = arguments;
     this.rows = window.getRows();
     this.partitionStarts = window.getPartitionStarts();
   }
@@ -36,7 +34,7 @@ final class PartitionAggregate implements WindowFunction {
     int count = chunk.getRowCount();
     int[] groupIndexes = partitionStarts.numberRanges(offset, count);
     int lastGroup = groupIndexes[count - 1];
-    Accumulator accumulator = Accumulators.createAccumulator(arguments.getCall());
+    Accumulator accumulator = arguments.acquireAccumulator();
     accumulator.ensureCapacity(lastGroup + 2);
     int[] inputGroups = groupIndexes;
     if (carriedEnd > offset) {

@@ -19,12 +19,14 @@ import dev.keelson.execution.sort.SortOrder;
 import dev.keelson.execution.sort.SortedRows;
 import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.AggregateCall;
+import dev.keelson.protocol.plan.SortKey;
 import dev.keelson.protocol.plan.WindowCall;
 import dev.keelson.protocol.plan.WindowNode;
 import dev.keelson.spi.function.BuiltInAggregate;
 import dev.keelson.spi.function.FunctionProperty;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 
 /**
  * Computes window functions. It sorts its input into buckets of whole partitions, and computes a
@@ -38,6 +40,7 @@ public final class WindowOperator implements Operator {
   private final BatchConsumer output;
   private final PartitionSorter sorter;
   private final ArrayArena arena;
+  private final List<Function<WindowRows, WindowFunction>> functionFactories;
 
   /** Whether a result may be larger than any input value, as that of ARRAY_AGG is. */
   private final boolean hasGrowingResults;
@@ -60,6 +63,7 @@ public final class WindowOperator implements Operator {
                     !AggregateFunctions.isDecomposable(function)
                         && TypeCodec.decodeType(function.getResultType()).getLayout()
                             == ColumnLayout.BYTES);
+    this.functionFactories = node.getCallsList().stream().map(this::planFunction).toList();
     SortOrder order =
         SortOrder.forPartitions(
             node.getPartitionColumnsList(),
@@ -113,8 +117,8 @@ public final class WindowOperator implements Operator {
     WindowRows window =
         new WindowRows(rows, partitionColumns, SortOrder.getColumnIndexes(node.getOrderList()));
     List<WindowFunction> functions = new ArrayList<>();
-    for (WindowCall call : node.getCallsList()) {
-      functions.add(createFunction(call, window));
+    for (Function<WindowRows, WindowFunction> factory : functionFactories) {
+      functions.add(factory.apply(window));
     }
     int[] allColumns = GroupTable.createSequence(0, types.size());
     for (int offset = 0; offset < rows.getRowCount(); ) {
@@ -140,30 +144,40 @@ public final class WindowOperator implements Operator {
     }
   }
 
-  private WindowFunction createFunction(WindowCall call, WindowRows window) {
+  /**
+   * Chooses the implementation of {@code call} once, since that takes longer than a small bucket.
+   */
+  private Function<WindowRows, WindowFunction> planFunction(WindowCall call) {
     AggregateCall function = AggregateFunctions.removeRedundantDistinct(call.getFunction());
-    if (BuiltInAggregate.getFunction(function).hasProperty(FunctionProperty.RANKING)) {
-      return new RankingFunction(function, window);
+    BuiltInAggregate builtIn = BuiltInAggregate.getFunction(function);
+    if (builtIn.hasProperty(FunctionProperty.RANKING)) {
+      return window -> new RankingFunction(function, window);
     }
-    if (SessionFunction.FUNCTIONS.contains(BuiltInAggregate.getFunction(function))) {
-      return new SessionFunction(call, window);
+    if (SessionFunction.FUNCTIONS.contains(builtIn)) {
+      return window -> new SessionFunction(call, window);
     }
-    if (ChangeFunctions.findFunction(function).orElse(null) instanceof WindowFunction changes) {
-      return changes;
+    if (ChangeFunctions.findFunction(function).isPresent()) {
+      return _ -> ChangeFunctions.findFunction(function).orElseThrow();
     }
-    FrameLocator frames = new FrameLocator(call, node.getOrderList(), types, window);
-    if (BuiltInAggregate.getFunction(function).hasProperty(FunctionProperty.NAVIGATION)) {
-      return new ValueFunction(call, frames, window);
+    List<SortKey> order = node.getOrderList();
+    if (builtIn.hasProperty(FunctionProperty.NAVIGATION)) {
+      return window ->
+          new ValueFunction(call, new FrameLocator(call, order, types, window), window);
     }
-    boolean hasExclusion = frames.hasExclusion();
-    if (!hasExclusion && frames.isWholePartition() && AggregateFunctions.isDecomposable(function)) {
-      return new PartitionAggregate(function, window);
+    if (!FrameLocator.hasExclusion(call)
+        && FrameLocator.isWholePartition(call, order)
+        && AggregateFunctions.isDecomposable(function)) {
+      FrameArguments arguments = new FrameArguments(function);
+      return window -> new PartitionAggregate(arguments, window);
     }
-    return !hasExclusion
-            && frames.isMonotonic()
-            && SlidingAggregate.isSupported(function, window.getRows())
-        ? new SlidingAggregate(function, frames, window.getRows(), types, context)
-        : new FrameAggregate(function, frames, window.getRows(), types, context);
+    return window -> {
+      FrameLocator frames = new FrameLocator(call, order, types, window);
+      return !frames.hasExclusion()
+              && frames.isMonotonic()
+              && SlidingAggregate.isSupported(function, window.getRows())
+          ? new SlidingAggregate(function, frames, window.getRows(), types, context)
+          : new FrameAggregate(function, frames, window.getRows(), types, context);
+    };
   }
 
   @Override

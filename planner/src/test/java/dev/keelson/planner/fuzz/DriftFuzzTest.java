@@ -38,6 +38,10 @@ final class DriftFuzzTest {
           "SELECT * FROM t QUALIFY ROW_NUMBER() OVER (PARTITION BY id - (id % 50) / 49 ORDER BY id DESC) = 1",
           "SELECT a.id, b.k, a.status, b.label, a.cents, b.amount FROM t a JOIN t b ON a.id = b.id + 7",
           "SELECT MIN(id) AS id, k, status, label, MAX(cents) AS cents, MIN(amount) AS amount FROM t GROUP BY k, status, label",
+          // Partial counts and sums share a word, until the values become too wide for it.
+          "SELECT COUNT(*) AS id, k, 's' AS status, 'g' || id % 3 AS label, CAST(SUM(NULLIF(cents % (1 + id / 8), 7)) AS BIGINT) AS cents,"
+              + " COUNT(*) FILTER (WHERE amount > 0) AS amount FROM t GROUP BY k, id % 3",
+          "SELECT id / 9 AS id, COUNT(DISTINCT k % 40) AS k, 's' AS status, 'l' AS label, MAX(cents) AS cents, COUNT(DISTINCT cents) AS amount FROM t GROUP BY id / 9",
           "SELECT * FROM t ORDER BY cents DESC NULLS LAST, id LIMIT 5000",
           "SELECT a.id, a.k, b.status, a.label, b.cents, a.amount FROM t a JOIN (SELECT k, MAX(status) AS status, MIN(cents) AS cents FROM t GROUP BY k) b ON a.k = b.k WHERE a.id % 1000 = 3",
           "SELECT * FROM t WHERE id IN (SELECT id + 1 FROM t WHERE amount > 0 AND cents % 5 = 0)");

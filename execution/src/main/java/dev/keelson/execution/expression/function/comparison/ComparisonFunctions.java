@@ -1,6 +1,7 @@
 package dev.keelson.execution.expression.function.comparison;
 
 import dev.keelson.columnar.ArrayArena;
+import dev.keelson.columnar.BitPacking;
 import dev.keelson.columnar.BytesColumn;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.ColumnBuilder;
@@ -242,12 +243,9 @@ public final class ComparisonFunctions {
     return (arguments, rowCount, arena) -> {
       boolean[] nulls = arguments[0].getNulls();
       long[] values = arena.allocateLongs(rowCount);
-      if (nulls == null) {
-        Arrays.fill(values, ifNotNull);
-      } else {
-        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-          values[rowIndex] = (nulls[rowIndex] ? 1 : 0) ^ ifNotNull;
-        }
+      Arrays.fill(values, 0, rowCount, ifNotNull);
+      if (nulls != null) {
+        BitPacking.setFlaggedValues(nulls, rowCount, values, ifNotNull ^ 1);
       }
       return new LongColumn(rowCount, values, null);
     };
