@@ -56,6 +56,11 @@ public record MemoryBudget(long heapBytes) {
     return Math.min((heapBytes - RUNTIME_BYTES) / 40, 256L << 20);
   }
 
+  /** Returns the share in which written files wait for a remote store. */
+  public long getUploadSpoolBytes() {
+    return Math.min(heapBytes / 64, 512L << 20);
+  }
+
   /** Returns the share that caches file footers, measured by their encoded size. */
   public long getFooterCacheBytes() {
     return heapBytes / 512;

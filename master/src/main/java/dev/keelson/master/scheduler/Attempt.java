@@ -34,6 +34,10 @@ final class Attempt {
   // Whether the worker must be told to ask again once all inputs are available.
   boolean needsAnnouncement;
   boolean isSlow;
+  // Since when the attempt has run, and waits only for the uploads of its sinks' files.
+  long uploadStartMillis = NEVER;
+  // Whether it has reported its exchanges ahead of its sinks.
+  boolean hasReportedExchanges;
   // Whether the worker runs no other task meanwhile.
   boolean isIsolated;
 
@@ -59,14 +63,19 @@ final class Attempt {
 
   /**
    * Returns whether the attempt can be the cause of its worker's failure. It cannot if it is
-   * blocked, or if the worker was stopped, or already silent at its assignment.
+   * blocked or uploading, or if the worker was stopped, or already silent at its assignment.
    */
   boolean mayHaveStoppedWorker() {
     return kind == Assignment.Kind.COMPUTE
         && blockedStatus == null
+        && !isUploading()
         && !worker.status.lifecycle().isExitAnnounced()
         && (worker.isAlive()
             || assignmentMillis - worker.status.lastContactMillis() <= MAX_HEARTBEAT_GAP_MILLIS);
+  }
+
+  boolean isUploading() {
+    return uploadStartMillis != NEVER;
   }
 
   boolean isComputing() {

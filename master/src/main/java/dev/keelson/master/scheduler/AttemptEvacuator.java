@@ -50,7 +50,7 @@ final class AttemptEvacuator {
       boolean hasStarted =
           worker.slotAttempts.contains(attempt)
               && startedCounts.add(job, 1) < worker.getSlotCount();
-      if (!hasStarted && attempt.kind != Assignment.Kind.UPLOAD) {
+      if (!hasStarted && !attempt.isUploading() && attempt.kind != Assignment.Kind.UPLOAD) {
         attempts.cancelAttempt(attempt);
         job.isLineageStale = true;
       }

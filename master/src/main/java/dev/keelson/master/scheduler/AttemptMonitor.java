@@ -93,6 +93,19 @@ final class AttemptMonitor {
     }
   }
 
+  /** Gives a backup attempt to tasks whose files take much longer to upload than the others'. */
+  static void markSlowUploads(ScheduledJob job, long nowMillis) {
+    for (ScheduledStage stage : job.stages) {
+      if (stage.uploads.getCount() > 0 && 2 * stage.missingSinkResultCount <= stage.tasks.length) {
+        double maxSeconds =
+            Math.max(MIN_STRAGGLER_SECONDS, STRAGGLER_FACTOR * stage.uploads.getMeanSeconds());
+        stage.uploads.listOlderAttempts(maxSeconds, nowMillis).stream()
+            .filter(attempt -> allowsBackup(attempt.task))
+            .forEach(AttemptMonitor::markSlow);
+      }
+    }
+  }
+
   /** Returns the stages whose backups would take bandwidth from the attempts that they back up. */
   private Set<ScheduledStage> findStorageBoundStages() {
     Multiset<ScheduledStage> readerCounts = HashMultiset.create();

@@ -97,11 +97,15 @@ final class AttemptTracker {
     }
   }
 
-  void updateStatus(Attempt attempt, AttemptStatus status) {
+  void updateStatus(Attempt attempt, AttemptStatus status, long nowMillis) {
     boolean isBlocked = status.getState() == AttemptStatus.State.BLOCKED;
     attempt.blockedStatus = isBlocked ? status : null;
     attempt.startMillis = Attempt.NEVER;
-    setNeedsSlot(attempt, attempt.isProducer() && !isBlocked);
+    if (status.getState() == AttemptStatus.State.UPLOADING && !attempt.isUploading()) {
+      attempt.uploadStartMillis = nowMillis;
+      attempt.task.stage.uploads.addAttempt(attempt);
+    }
+    setNeedsSlot(attempt, attempt.isProducer() && !isBlocked && !attempt.isUploading());
     setBlocked(attempt, isBlocked);
     if (!isBlocked) {
       attempt.stuckSinceMillis = Attempt.NEVER;
@@ -133,6 +137,7 @@ final class AttemptTracker {
     ScheduledWorker worker = attempt.worker;
     task.attempts = ScheduledTask.removeElements(task.attempts, attempt::equals);
     task.stage.attemptCount--;
+    task.stage.uploads.removeAttempt(attempt);
     if (attempt.isComputing() && (worker.hasEnded || !worker.isAlive())) {
       task.stage.job.lostTaskMillis +=
           Math.max(0, worker.status.lastContactMillis() - attempt.startMillis);

@@ -280,6 +280,7 @@ public final class BatchScheduler {
       workers.avoidFullWorkers();
       stuckReaders.resolveStuckAttempts(nowMillis);
       monitor.markStragglers(nowMillis);
+      jobs.values().forEach(job -> AttemptMonitor.markSlowUploads(job, nowMillis));
       attemptEvacuator.evacuateAttempts(nowMillis);
       jobs.values().forEach(this::logFailures);
       jobs.values().forEach(job -> EarlyReadPolicy.updateStages(job, workers, nowMillis));

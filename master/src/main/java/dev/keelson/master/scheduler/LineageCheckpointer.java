@@ -136,6 +136,7 @@ final class LineageCheckpointer {
       if (task.needsSinks()) {
         task.sinkResult = checkpoint.getResults(index);
         stage.missingSinkResultCount--;
+        stage.statistics.recordSinkRows(task.sinkResult);
         job.isLineageStale = true;
       }
       task.sinkWorker = null;

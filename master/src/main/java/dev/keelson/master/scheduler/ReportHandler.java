@@ -141,7 +141,11 @@ final class ReportHandler {
     for (AttemptStatus status : report.getStatusesList()) {
       Attempt attempt = worker.attempts.get(status.getAttempt());
       if (attempt != null) {
-        attempts.updateStatus(attempt, status);
+        boolean hadSlot = worker.slotAttempts.contains(attempt);
+        attempts.updateStatus(attempt, status, nowMillis);
+        if (hadSlot && attempt.isUploading()) {
+          recordVacancy(attempt);
+        }
       }
     }
     for (PartitionHistogram histogram : report.getHistogramsList()) {
@@ -152,25 +156,7 @@ final class ReportHandler {
       }
     }
     for (AttemptResult result : report.getResultsList()) {
-      Attempt attempt = worker.attempts.get(result.getAttempt());
-      if (attempt != null) {
-        attempts.removeAttempt(attempt);
-        if (attempt.isProducer() && worker.slotAttempts.size() >= worker.getSlotCount()) {
-          attempt.task.stage.job.vacatedWorkers.add(worker);
-        }
-      }
-      if (result.getKind() == Assignment.Kind.UPLOAD) {
-        workers.getUploadRate().recordUpload(result, nowMillis);
-      }
-      ScheduledTask task = findTask(worker, result.getAttempt());
-      if (task != null) {
-        if (attempt != null
-            && attempt.kind == Assignment.Kind.COMPUTE
-            && task.stage.statistics.getFinishedTaskCount() > 0) {
-          workers.recordRunTime(worker, task, result.getRunTimeMicros() / 1e6);
-        }
-        results.recordResult(task, worker, result, attempt != null || !isRegistration, nowMillis);
-      }
+      applyResult(worker, result, isRegistration, nowMillis);
     }
     for (AttemptFailure failure : report.getFailuresList()) {
       Attempt attempt = worker.attempts.get(failure.getAttempt());
@@ -199,6 +185,41 @@ final class ReportHandler {
             .getOrDefault(task, new ArrayList<>())
             .removeIf(reported -> isLost.test(reported.copy()));
       }
+    }
+  }
+
+  private void applyResult(
+      ScheduledWorker worker, AttemptResult result, boolean isRegistration, long nowMillis) {
+    Attempt attempt = worker.attempts.get(result.getAttempt());
+    boolean isNew = attempt == null ? !isRegistration : !attempt.hasReportedExchanges;
+    if (attempt != null && result.getPrecedesSinks() && attempt.isUploading()) {
+      attempt.hasReportedExchanges = true;
+    } else if (attempt != null) {
+      attempts.removeAttempt(attempt);
+      if (attempt.isUploading()) {
+        attempt.task.stage.uploads.recordUpload(attempt, nowMillis);
+      } else if (attempt.isProducer()) {
+        recordVacancy(attempt);
+      }
+    }
+    if (result.getKind() == Assignment.Kind.UPLOAD) {
+      workers.getUploadRate().recordUpload(result, nowMillis);
+    }
+    ScheduledTask task = findTask(worker, result.getAttempt());
+    if (task != null) {
+      if (attempt != null
+          && isNew
+          && attempt.kind == Assignment.Kind.COMPUTE
+          && task.stage.statistics.getFinishedTaskCount() > 0) {
+        workers.recordRunTime(worker, task, result.getRunTimeMicros() / 1e6);
+      }
+      results.recordResult(task, worker, result, isNew, nowMillis);
+    }
+  }
+
+  private static void recordVacancy(Attempt attempt) {
+    if (attempt.worker.slotAttempts.size() >= attempt.worker.getSlotCount()) {
+      attempt.task.stage.job.vacatedWorkers.add(attempt.worker);
     }
   }
 

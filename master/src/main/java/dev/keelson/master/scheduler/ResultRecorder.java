@@ -145,6 +145,7 @@ final class ResultRecorder {
       task.sinkResult = result;
       task.sinkWorker = reported.copy().worker();
       stage.missingSinkResultCount--;
+      stage.statistics.recordSinkRows(result);
     }
     // A run without its sinks also waits for all its broadcasts.
     if (result.getKind() == Assignment.Kind.COMPUTE) {
@@ -159,23 +160,33 @@ final class ResultRecorder {
       recordSpeed(task, reported);
       if (stage.isFinished()) {
         networkCosts.recordFinishedStage(stage.statistics);
+        if (result.getPrecedesSinks()) {
+          announceCompletion(stage);
+        }
       }
     }
     if (holdsOutput) {
       stage.outputs.addCopy(task, reported.copy());
     }
-    failurePolicy.recordSuccess(task, reported.copy().worker());
+    // Uploads that always fail must exhaust the task's attempts.
+    if (!result.getPrecedesSinks()) {
+      failurePolicy.recordSuccess(task, reported.copy().worker());
+    }
     if (task.isOutstanding()) {
-      stage.job.isLineageStale = true;
+      stage.job.isLineageStale |= !result.getPrecedesSinks() || task.needsAttempt();
     } else if (wasOutstanding) {
       attempts.cancelProducers(task);
       if (--stage.outstandingTaskCount == 0) {
-        stage.job.isLineageStale = true;
-        // The readers that have prefetched need the final versions of the sources.
-        stage.sourceRecipients.clear();
-        outbox.sendCompletion(stage);
+        announceCompletion(stage);
       }
     }
+  }
+
+  private void announceCompletion(ScheduledStage stage) {
+    stage.job.isLineageStale = true;
+    // The readers that have prefetched need the final versions of the sources.
+    stage.sourceRecipients.clear();
+    outbox.sendCompletion(stage);
   }
 
   private static void recordSpeed(ScheduledTask task, ScheduledStage.ReportedResult reported) {

@@ -61,6 +61,7 @@ final class ScheduledStage {
   int loggedFinishedTaskCount;
   int missingSinkResultCount;
   int attemptCount;
+  final UploadingAttempts uploads = new UploadingAttempts();
   // The outstanding task count of each producer at the latest prefetch round; null without one.
   int @Nullable [] prefetchMissingCounts;
   // The leading maps of its producer that the rounds of RangePrefetchPlanner have covered.
@@ -188,7 +189,7 @@ final class ScheduledStage {
 
   /** Returns whether the stage had finished, and some of its outputs are being recovered. */
   boolean hasReruns() {
-    return isFinished() && outstandingTaskCount > 0;
+    return isFinished() && outstandingTaskCount > uploads.getCount();
   }
 
   /** Estimates the size of {@code taskCount} outputs from those of the finished tasks. */

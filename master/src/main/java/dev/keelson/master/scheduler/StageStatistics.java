@@ -88,8 +88,6 @@ final class StageStatistics {
     firstRunMicros += result.getRunTimeMicros();
     maxRunMicros = Math.max(maxRunMicros, result.getRunTimeMicros());
     spilledBytes += result.getSpilledBytes();
-    result.getSinkOutputsList().forEach(output -> sinkRowCount += output.getChangedRowCount());
-    result.getResultOutputsList().forEach(output -> sinkRowCount += output.getRowCount());
     // The result of a copy has no fetch time.
     if (result.getFetchTimeMicros() > 0) {
       fetchCount++;
@@ -100,6 +98,11 @@ final class StageStatistics {
     }
     endMillis = nowMillis;
     return rowCounts;
+  }
+
+  void recordSinkRows(AttemptResult result) {
+    result.getSinkOutputsList().forEach(output -> sinkRowCount += output.getChangedRowCount());
+    result.getResultOutputsList().forEach(output -> sinkRowCount += output.getRowCount());
   }
 
   void recordRecomputation(AttemptResult result) {

@@ -102,6 +102,17 @@ class RandomFaultSimulationTest {
                     host -> cluster.leader.findWorkerState(host).equals(Optional.of("ALIVE"))));
   }
 
+  @ParameterizedTest
+  @MethodSource("generateSeeds")
+  void completesJobsWhoseSinksUploadAfterTheirTasks(long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    SimulatedCluster cluster =
+        new SimulatedCluster(
+            seed, random.nextInt(2, 5), random.nextInt(1, 6), random.nextInt(1, 4));
+    cluster.hosts.forEach(host -> host.sinkUploadMillis = random.nextInt(3_000));
+    runJobs(cluster, 60, JobShape.Edge.RANGES, RandomFaultSimulationTest::injectSharedClusterFault);
+  }
+
   @Test
   void reproducesRunFromSeed() {
     assertThat(runJobs(new SimulatedCluster(7, 3, 4, 2), 60))

@@ -60,6 +60,9 @@ final class SimulatedHost {
   // The size of the disk, or 0 for a disk that never fills and is not reported.
   long diskBytes;
   long tableWriteDelayMillis;
+  // If above 0, the files of each task with a sink are spooled, and take this time to upload.
+  long sinkUploadMillis;
+  boolean failsSinkUploads;
 
   SimulatedWorker worker;
   // While set, the only master that this host reaches.

@@ -74,6 +74,10 @@ final class SimulatedWorker extends SimulatedProcess {
       return pendingSources.isEmpty() || inputs.stream().allMatch(InputFetch::isComplete);
     }
 
+    boolean isUploading() {
+      return status.getState() == AttemptStatus.State.UPLOADING;
+    }
+
     boolean isBlocked() {
       return status.getState() == AttemptStatus.State.BLOCKED;
     }
@@ -95,6 +99,7 @@ final class SimulatedWorker extends SimulatedProcess {
   // The task time of each resource group, divided by its percentage. No task is suspended.
   private final Map<String, Double> groupUsages = new HashMap<>();
   private double minGroupUsage;
+  private long lastSinkUploadEndMillis;
   private long drainDeadlineMillis = Long.MAX_VALUE;
 
   SimulatedWorker(SimulatedCluster cluster, SimulatedHost host) {
@@ -289,7 +294,14 @@ final class SimulatedWorker extends SimulatedProcess {
     Map<AttemptId, AttemptResult> results = new LinkedHashMap<>(host.sinkResults);
     host.outputs.values().stream()
         .flatMap(List::stream)
-        .forEach(output -> results.put(output.result.getAttempt(), output.result));
+        .map(output -> output.result)
+        .forEach(
+            output ->
+                results.merge(
+                    output.getAttempt(),
+                    output,
+                    (sinks, _) ->
+                        sinks.toBuilder().addAllExchanges(output.getExchangesList()).build()));
     Registration.Builder registration =
         Registration.newBuilder()
             .setWorker(
@@ -498,7 +510,8 @@ final class SimulatedWorker extends SimulatedProcess {
   }
 
   private void startRuns() {
-    long runningCount = runs.values().stream().filter(run -> run.isRunning).count();
+    long runningCount =
+        runs.values().stream().filter(run -> run.isRunning && !run.isUploading()).count();
     for (; runningCount < cluster.slotsPerWorker; runningCount++) {
       Optional<Run> next =
           runs.values().stream()
@@ -616,10 +629,49 @@ final class SimulatedWorker extends SimulatedProcess {
         getJob(run).addOutput(result, value);
       }
     }
-    if (result.getSinkOutputsCount() + result.getResultOutputsCount() > 0) {
-      host.sinkResults.put(id, result.clone().clearExchanges().build());
+    if (host.sinkUploadMillis > 0
+        && result.getSinkOutputsCount() > 0
+        && !run.assignment.getIsIsolated()
+        && !(run.stage.getIsNondeterministic() && result.getExchangesCount() > 0)) {
+      startSinkUpload(run, result.build(), value);
+    } else {
+      finishTask(result.build(), value, !run.stage.getIsNondeterministic());
     }
-    storeOutput(result.build(), value, !run.stage.getIsNondeterministic());
+  }
+
+  private void finishTask(AttemptResult result, long value, boolean isApproved) {
+    if (result.getSinkOutputsCount() + result.getResultOutputsCount() > 0) {
+      host.sinkResults.put(result.getAttempt(), result.toBuilder().clearExchanges().build());
+    }
+    storeOutput(result, value, isApproved);
+  }
+
+  /** The worker uploads one task's files at a time. */
+  private void startSinkUpload(Run run, AttemptResult result, long value) {
+    AttemptId id = result.getAttempt();
+    run.status = run.status.toBuilder().setState(AttemptStatus.State.UPLOADING).build();
+    runs.put(id, run);
+    sendReport(BatchReport.newBuilder().addStatuses(run.status));
+    if (result.getExchangesCount() > 0) {
+      storeOutput(
+          result.toBuilder().setPrecedesSinks(true).clearHasRunSinks().clearSinkOutputs().build(),
+          value,
+          true);
+    }
+    long nowMillis = cluster.events.getNowMillis();
+    lastSinkUploadEndMillis = Math.max(lastSinkUploadEndMillis, nowMillis) + host.sinkUploadMillis;
+    postAction(
+        lastSinkUploadEndMillis - nowMillis,
+        () -> {
+          if (runs.remove(id) == null) {
+            return;
+          }
+          if (host.failsSinkUploads) {
+            reportFailure(id, ErrorCode.INTERNAL_ERROR);
+          } else {
+            finishTask(result.toBuilder().clearExchanges().build(), value, true);
+          }
+        });
   }
 
   private void finishUpload(Run run, long durationMillis) {

@@ -18,7 +18,7 @@ record SmallFileMerger(NodePlacer placer, RemainingPlan plan, Sizing sizing) {
   private static final int MAX_UNMERGED_FILES_PER_SLOT = 2;
 
   // Sizes in an exchange, which are close to those in Parquet.
-  private static final double MIN_FILE_BYTES = 16 << 20;
+  private static final double MIN_FILE_BYTES = 8 << 20;
   private static final double TARGET_FILE_BYTES = 128 << 20;
 
   /** Writing this many rows takes about as long as a stage's fixed cost. */
@@ -117,7 +117,8 @@ record SmallFileMerger(NodePlacer placer, RemainingPlan plan, Sizing sizing) {
   private static boolean keepsAllRows(LogicalNode node) {
     return switch (node.getKind()) {
       case EXCHANGE_READ, WINDOW, UNION, PROJECT ->
-          !node.getOperator().getProject().hasCondition()
+          (!node.getOperator().getProject().hasCondition()
+                  || node.getOperator().getProject().getCondition().getCall().getSelectivity() == 1)
               && node.getInputs().stream().allMatch(SmallFileMerger::keepsAllRows);
       case JOIN ->
           Joins.emitsUnmatchedRows(node.getOperator().getJoin().getType(), 0)

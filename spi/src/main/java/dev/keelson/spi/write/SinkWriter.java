@@ -3,12 +3,19 @@ package dev.keelson.spi.write;
 import com.google.protobuf.ByteString;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.MemoryReservation;
+import dev.keelson.storage.spool.DeferredUploads;
 import java.util.List;
 
 /** Stages rows where no reader of the table sees them. One thread calls it. */
 public interface SinkWriter extends BatchConsumer, AutoCloseable {
   /** Gives the writer, before its first row, the reservation for the rows that it buffers. */
   default void setMemoryReservation(MemoryReservation memory) {}
+
+  /**
+   * In a batch task, lets the writer create its files through {@code uploads}. The engine then
+   * waits for their durability after {@link #prepareCommit}.
+   */
+  default void deferUploads(DeferredUploads uploads) {}
 
   /**
    * In a batch task, does the computation that needs all rows, while the task still has its slot.

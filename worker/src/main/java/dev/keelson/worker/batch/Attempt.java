@@ -54,6 +54,9 @@ final class Attempt {
   /** Whether its run only has to complete uploads, for which it needs no slot. */
   boolean awaitsStorage;
 
+  /** Whether its run only waits for spooled files, and has left its stage and its slot. */
+  boolean isUploading;
+
   @Nullable RunHandle run;
 
   /** The chain that may run this attempt, until it is stopped. */
@@ -99,7 +102,11 @@ final class Attempt {
   }
 
   AttemptStatus createActiveStatus() {
-    return AttemptStatus.newBuilder().setAttempt(getId()).setKind(assignment.getKind()).build();
+    return AttemptStatus.newBuilder()
+        .setAttempt(getId())
+        .setKind(assignment.getKind())
+        .setState(isUploading ? AttemptStatus.State.UPLOADING : AttemptStatus.State.ACTIVE)
+        .build();
   }
 
   Map<Integer, ExchangeInput> getInputs() {

@@ -99,7 +99,9 @@ final class BatchReporter {
   /** Reports the status of {@code attempt} if it differs from the last one reported. */
   void updateStatus(Attempt attempt) {
     ExchangeInput input = attempt.findInput(ExchangeInput.State.BLOCKED);
-    if (input == null && attempt.reportedStatus.getState() == AttemptStatus.State.ACTIVE) {
+    if (input == null
+        && !attempt.isUploading
+        && attempt.reportedStatus.getState() == AttemptStatus.State.ACTIVE) {
       return;
     }
     AttemptStatus.Builder status = attempt.createActiveStatus().toBuilder();
@@ -141,7 +143,12 @@ final class BatchReporter {
       state.addStatuses(attempt.reportedStatus);
     }
     Map<AttemptId, AttemptResult> results = new HashMap<>(sinkResults);
-    storedOutputs.forEach(result -> results.put(result.getAttempt(), result));
+    for (AttemptResult output : storedOutputs) {
+      results.merge(
+          output.getAttempt(),
+          output,
+          (sinks, _) -> sinks.toBuilder().addAllExchanges(output.getExchangesList()).build());
+    }
     Deque<AttemptResult> unsentResults =
         results.values().stream()
             .sorted(Comparator.comparingInt(AttemptResult::getSerializedSize))

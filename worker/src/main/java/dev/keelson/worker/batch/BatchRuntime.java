@@ -1,5 +1,6 @@
 package dev.keelson.worker.batch;
 
+import dev.keelson.columnar.BackgroundThreads;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.MemoryBudget;
 import dev.keelson.protocol.FailureCodec;
@@ -16,6 +17,7 @@ import dev.keelson.protocol.plan.ExchangeReadNode;
 import dev.keelson.protocol.plan.Failure;
 import dev.keelson.protocol.transport.ConnectionAcceptor;
 import dev.keelson.spi.option.BatchOptions;
+import dev.keelson.storage.spool.UploadSpool;
 import dev.keelson.worker.runtime.DiskMonitor;
 import dev.keelson.worker.runtime.EventLoop;
 import dev.keelson.worker.runtime.WorkerServices;
@@ -39,9 +41,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -71,6 +75,7 @@ public final class BatchRuntime implements AutoCloseable {
   private final PrefetchedInputs prefetchedInputs;
   private final TaskThreads threads;
   private final SlotPool slots;
+  private final UploadSpool spool;
   private final BatchReporter reporter;
   private final DiskMonitor diskMonitor;
   private final Map<StageKey, StageRuntime> stages = new HashMap<>();
@@ -133,6 +138,7 @@ public final class BatchRuntime implements AutoCloseable {
     prefetcher =
         new InputPrefetcher(fetcher, broadcasts, prefetchedInputs, ownedPartitions, slotCount);
     threads = new TaskThreads(services.eventLoop(), sharesCore);
+    spool = new UploadSpool(services.temporaryDirectory(), slotCount, budget.getUploadSpoolBytes());
     slots = new SlotPool(slotCount, this::startRun);
     diskMonitor =
         new DiskMonitor(
@@ -151,6 +157,7 @@ public final class BatchRuntime implements AutoCloseable {
   private long getDiskBytes() {
     return outputs.getStoredBytes()
         + broadcasts.getFileBytes()
+        + spool.getDiskBytes()
         + splitter.getFileBytes()
         + ownedPartitions.getFileBytes();
   }
@@ -355,6 +362,12 @@ public final class BatchRuntime implements AutoCloseable {
   private void removeAttempt(Attempt attempt) {
     attempts.remove(attempt.getId());
     attempt.timeline.logEnd(attempt.assignment);
+    if (!attempt.isUploading) {
+      leaveStage(attempt);
+    }
+  }
+
+  private void leaveStage(Attempt attempt) {
     prefetcher.closeInputs(attempt);
     StageRuntime stage = attempt.stage;
     if (stage != null && --stage.unfinishedTaskCount == 0) {
@@ -405,12 +418,13 @@ public final class BatchRuntime implements AutoCloseable {
       List.copyOf(attempts.values()).forEach(this::checkInputs);
     }
     List<Attempt> queue = new ArrayList<>(attempts.values());
+    queue.removeIf(attempt -> attempt.isUploading);
     queue.sort(Comparator.comparingInt(attempt -> attempt.assignment.getPriority()));
     startRuns(queue);
     prefetcher.startFetching(queue, services.workers().getWorkerCount());
     startRuns(queue);
     prefetchedInputs.advanceFetches();
-    queue.forEach(reporter::updateStatus);
+    attempts.values().forEach(reporter::updateStatus);
     reporter.sendReport();
   }
 
@@ -522,7 +536,44 @@ public final class BatchRuntime implements AutoCloseable {
         stage.hasManyTasks(services.workers().getWorkerCount()),
         stage.acquireSharedBuilds(),
         attempt,
-        () -> services.eventLoop().execute(() -> yieldSlot(attempt)));
+        spool,
+        new TaskExecution.SinkListener() {
+          @Override
+          public void handleLastWrites() {
+            services.eventLoop().execute(() -> yieldSlot(attempt));
+          }
+
+          @Override
+          public void handleUploads(AttemptOutcome.@Nullable Succeeded exchanges) {
+            // The attempt's chain must have stopped before the task ends.
+            BackgroundThreads.getResult(
+                CompletableFuture.runAsync(
+                    () -> startUploading(attempt, stage, exchanges), services.eventLoop()));
+          }
+        });
+  }
+
+  private void startUploading(
+      Attempt attempt, StageRuntime stage, AttemptOutcome.@Nullable Succeeded exchanges) {
+    if (attempt.chain != null) {
+      stopChain(attempt.chain);
+    }
+    if (!attempt.equals(attempts.get(attempt.getId()))) {
+      if (exchanges != null) {
+        discardOutcome(exchanges);
+      }
+      return;
+    }
+    if (exchanges != null) {
+      recordOutput(attempt, exchanges);
+    }
+    attempt.isUploading = true;
+    stage.releaseSharedBuilds();
+    leaveStage(attempt);
+    RunHandle run = attempt.run;
+    slots.releaseSlot(attempt.slotOwner, System.nanoTime());
+    attempt.run = run;
+    dispatchAttempts();
   }
 
   private void yieldSlot(Attempt attempt) {
@@ -551,7 +602,9 @@ public final class BatchRuntime implements AutoCloseable {
   }
 
   private void finishRun(TaskChain chain, AttemptOutcome outcome) {
-    slots.releaseSlot(chain.getAttempts().getFirst(), System.nanoTime());
+    if (!chain.getCurrentAttempt().isUploading) {
+      slots.releaseSlot(chain.getAttempts().getFirst(), System.nanoTime());
+    }
     stopChain(chain);
     Attempt attempt = chain.getCurrentAttempt();
     attempt.run = null;
@@ -561,13 +614,14 @@ public final class BatchRuntime implements AutoCloseable {
 
   private void handleOutcome(Attempt attempt, AttemptOutcome outcome) {
     attempt.runCount++;
-    if (attempt.stage != null) {
+    if (attempt.stage != null && !attempt.isUploading) {
       attempt.stage.releaseSharedBuilds();
     }
     if (!attempt.equals(attempts.get(attempt.getId()))) {
       discardOutcome(outcome);
     } else if (outcome instanceof AttemptOutcome.Succeeded success) {
-      recordSuccess(attempt, success);
+      recordOutput(attempt, success);
+      removeAttempt(attempt);
     } else if (outcome instanceof AttemptOutcome.Failed(Failure failure, boolean hasInvalidInput)) {
       if (hasInvalidInput && attempt.runCount < MAX_RUN_COUNT && !attempt.getInputs().isEmpty()) {
         logger.warn("Fetching the input of a task again: {}", failure.getMessage());
@@ -578,7 +632,7 @@ public final class BatchRuntime implements AutoCloseable {
     }
   }
 
-  private void recordSuccess(Attempt attempt, AttemptOutcome.Succeeded success) {
+  private void recordOutput(Attempt attempt, AttemptOutcome.Succeeded success) {
     if (success.output() != null) {
       outputs.addOutput(success.output());
     }
@@ -588,7 +642,6 @@ public final class BatchRuntime implements AutoCloseable {
     }
     reporter.reportResult(success.result());
     attempt.timeline.recordResult(success.result());
-    removeAttempt(attempt);
   }
 
   private void discardOutcome(AttemptOutcome outcome) {

@@ -34,6 +34,8 @@ import dev.keelson.spi.read.ScanConsumer;
 import dev.keelson.spi.read.SplitReader;
 import dev.keelson.spi.write.SinkWriter;
 import dev.keelson.spi.write.TaskServices;
+import dev.keelson.storage.spool.DeferredUploads;
+import dev.keelson.storage.spool.UploadSpool;
 import dev.keelson.worker.runtime.WorkerServices;
 import dev.keelson.worker.shuffle.ExchangeInput;
 import dev.keelson.worker.shuffle.ExchangeWriter;
@@ -63,6 +65,19 @@ final class TaskExecution implements AttemptBody {
   /** The rows {@code [firstRow, endRow)} of a split, counted from 0. */
   private record ScanPosition(String splitDescription, long firstRow, long endRow) {}
 
+  /** Learns, on the task's thread, that the task mostly waits for storage from now on. */
+  interface SinkListener {
+    /** The sinks write their last buffers, which are small. */
+    void handleLastWrites();
+
+    /**
+     * The operators are closed, and only spooled files remain.
+     *
+     * @param exchanges the task's output, which other tasks may read already
+     */
+    void handleUploads(AttemptOutcome.@Nullable Succeeded exchanges);
+  }
+
   private final WorkerServices services;
   private final OutputStore outputs;
   private final StageDefinition stage;
@@ -72,14 +87,18 @@ final class TaskExecution implements AttemptBody {
   private final Map<Integer, ExchangeInput> inputs;
   private final Map<Integer, SliceRead> sliceReads;
   private final boolean hasManyTasks;
+  private final boolean hasExchanges;
   private final int runIndex;
-  private final Runnable uploadListener;
+  private final UploadSpool spool;
+  private final DeferredUploads uploads;
+  private final SinkListener sinkListener;
   private final List<SinkOperator> sinks = new ArrayList<>();
   private final AttemptResult.Builder result = AttemptResult.newBuilder();
   private final OutputDigest digest = new OutputDigest();
   private final Map<Integer, ExchangeWriter> exchangeWriters = new TreeMap<>();
   private final Map<Integer, RangeSplitter> rangeSplitters = new HashMap<>();
   private volatile @Nullable TaskContext context;
+  private volatile boolean isUploading;
   private volatile @Nullable ScanPosition scanPosition;
   // Runs from the opening of a table until its first rows.
   private final Stopwatch firstRowsWait = Stopwatch.createUnstarted();
@@ -89,11 +108,7 @@ final class TaskExecution implements AttemptBody {
   // Runs while the task is suspended.
   private final Stopwatch suspension = Stopwatch.createUnstarted();
 
-  /**
-   * Prepares the current run of {@code attempt}, on the event loop.
-   *
-   * @param uploadListener runs on the task's thread when only the sinks' last uploads remain
-   */
+  /** Prepares the current run of {@code attempt}, on the event loop. */
   TaskExecution(
       WorkerServices services,
       OutputStore outputs,
@@ -101,8 +116,14 @@ final class TaskExecution implements AttemptBody {
       boolean hasManyTasks,
       SharedJoinBuilds sharedBuilds,
       Attempt attempt,
-      Runnable uploadListener) {
-    this.uploadListener = uploadListener;
+      UploadSpool spool,
+      SinkListener sinkListener) {
+    this.spool = spool;
+    this.sinkListener = sinkListener;
+    List<PlanNode> nodes = stage.getFragment().getNodesList();
+    hasExchanges = nodes.stream().anyMatch(PlanNode::hasExchangeWrite);
+    // A job that only copies rows gains nothing from running ahead of the store.
+    uploads = spool.createUploads(hasExchanges || nodes.stream().noneMatch(PlanNode::hasScan));
     this.services = services;
     this.outputs = outputs;
     this.stage = stage;
@@ -123,9 +144,13 @@ final class TaskExecution implements AttemptBody {
 
   @Override
   public AttemptOutcome.Succeeded runBody() {
+    try (uploads) {
+      return runTask();
+    }
+  }
+
+  private AttemptOutcome.Succeeded runTask() {
     long startNanos = getSlotNanos();
-    boolean hasExchanges =
-        stage.getFragment().getNodesList().stream().anyMatch(PlanNode::hasExchangeWrite);
     try (OutputFileWriter file =
         hasExchanges ? outputs.createWriter(assignment.getAttempt(), hasManyTasks) : null) {
       if (stage.getIsNondeterministic()) {
@@ -151,6 +176,9 @@ final class TaskExecution implements AttemptBody {
           .setDigest(digest.getValue())
           .setRunTimeMicros(
               Math.max(0, TimeUnit.NANOSECONDS.toMicros(getSlotNanos() - startNanos)));
+      if (uploads.hasPendingUploads()) {
+        return finishUploads(file, histograms);
+      }
       MapOutput output =
           file == null ? null : file.finishFile(result.build(), stage.getIsNondeterministic());
       return new AttemptOutcome.Succeeded(result.build(), output, histograms);
@@ -159,6 +187,33 @@ final class TaskExecution implements AttemptBody {
       exchangeWriters.clear();
       sinks.clear();
     }
+  }
+
+  /** Hands over the exchanges, and returns a result that has only the sinks. */
+  private AttemptOutcome.Succeeded finishUploads(
+      @Nullable OutputFileWriter file, Map<Integer, long[]> histograms) {
+    AttemptOutcome.Succeeded exchanges = null;
+    if (file != null) {
+      AttemptResult firstResult =
+          result.build().toBuilder()
+              .setPrecedesSinks(true)
+              .clearHasRunSinks()
+              .clearSinkOutputs()
+              .clearResultOutputs()
+              .build();
+      exchanges =
+          new AttemptOutcome.Succeeded(
+              firstResult, file.finishFile(firstResult, false), histograms);
+      file.close();
+    }
+    exchangeWriters.clear();
+    rangeSplitters.clear();
+    sinks.clear();
+    inputs.clear();
+    isUploading = true;
+    sinkListener.handleUploads(exchanges);
+    uploads.awaitUploads();
+    return new AttemptOutcome.Succeeded(result.clearExchanges().build(), null, Map.of());
   }
 
   private void runFragment(@Nullable OutputFileWriter file) {
@@ -246,7 +301,7 @@ final class TaskExecution implements AttemptBody {
     if (bufferedBytes > 0
         && bufferedBytes <= services.memoryManager().getSlotShareBytes() / UPLOAD_MEMORY_DIVISOR) {
       taskContext.yieldMemoryShare();
-      uploadListener.run();
+      sinkListener.handleLastWrites();
     }
     sinks.forEach(sink -> result.addSinkOutputs(sink.completeWrites()));
   }
@@ -298,7 +353,10 @@ final class TaskExecution implements AttemptBody {
                 new TaskServices(
                     () -> specification.context().createReservation("File rewrite"),
                     specification.context()::checkCancellation));
-
+        // The leader chooses a nondeterministic task's rows once, for exchanges and sinks alike.
+        if (!(stage.getIsNondeterministic() && hasExchanges) && !assignment.getIsIsolated()) {
+          writer.deferUploads(uploads);
+        }
         sinks.add(
             new SinkOperator(
                 services.connectorContext(),
@@ -399,7 +457,9 @@ final class TaskExecution implements AttemptBody {
   @Override
   public long getProgressCount() {
     TaskContext current = context;
-    return current == null ? 0 : current.getProgressCount();
+    // An upload may be queued behind those of other tasks.
+    return (current == null ? 0 : current.getProgressCount())
+        + (isUploading ? spool.getProgressCount() : 0);
   }
 
   @Override

@@ -118,7 +118,8 @@ public final class DeltaLogWriter {
     List<DataType> types = columns.stream().map(Field::type).toList();
     ObjectNode hint = DeltaJson.createObject().put("version", snapshot.getVersion());
     boolean isCreated;
-    try (DataFileWriter writer = new DataFileWriter(store, format, columns, uri, List.of())) {
+    try (DataFileWriter writer =
+        new DataFileWriter(store.createUpload(uri), format, columns, uri, List.of())) {
       ChunkBuffer<List<?>> rows =
           new ChunkBuffer<>(
               RowBatch.TARGET_ROW_COUNT,

@@ -264,7 +264,12 @@ public final class DirectoryCommitter implements SinkCommitter {
           directoryUri
               + "/"
               + target.singleFileName().orElse("part-empty" + target.format().getFileSuffix());
-      new DataFileWriter(store, target.format(), target.layout().columns(), emptyFileUri, List.of())
+      new DataFileWriter(
+              store.createUpload(emptyFileUri),
+              target.format(),
+              target.layout().columns(),
+              emptyFileUri,
+              List.of())
           .replaceFile();
     }
     return assembled;

@@ -9,7 +9,6 @@ import dev.keelson.formats.FormatWriter;
 import dev.keelson.protocol.connector.PartitionValue;
 import dev.keelson.protocol.connector.StagedFile;
 import dev.keelson.storage.ObjectMetadata;
-import dev.keelson.storage.ObjectStore;
 import dev.keelson.storage.ObjectUpload;
 import java.util.BitSet;
 import java.util.List;
@@ -24,16 +23,19 @@ public final class DataFileWriter implements BatchConsumer, AutoCloseable {
   private final FormatWriter writer;
   private final BitSet columnsWithNulls = new BitSet();
 
-  /** Starts the file at {@code uri}, which stores {@code columns}. */
+  /**
+   * Starts the file at {@code uri}, which stores {@code columns}, and closes {@code upload} with
+   * it.
+   */
   public DataFileWriter(
-      ObjectStore store,
+      ObjectUpload upload,
       FileFormat format,
       List<Field> columns,
       String uri,
       List<PartitionValue> partitionValues) {
     this.columns = columns;
     file = StagedFile.newBuilder().setUri(uri).addAllPartitionValues(partitionValues);
-    upload = store.createUpload(uri);
+    this.upload = upload;
     try {
       writer = format.createWriter(columns, upload);
     } catch (RuntimeException e) {

@@ -16,6 +16,8 @@ import dev.keelson.protocol.connector.PartitionValue;
 import dev.keelson.protocol.connector.StagedFile;
 import dev.keelson.spi.write.SinkWriter;
 import dev.keelson.storage.ObjectStore;
+import dev.keelson.storage.ObjectUpload;
+import dev.keelson.storage.spool.DeferredUploads;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -51,6 +53,7 @@ public final class PartitionedWriter implements SinkWriter {
   private final RowKeys partitionKeys;
   private final Map<ByteString, Partition> partitions = new LinkedHashMap<>();
   private final List<StagedFile> completedFiles = new ArrayList<>();
+  private Function<String, ObjectUpload> uploadFactory;
   private @Nullable DataFileWriter openFile;
   private MemoryReservation memory = new FixedReservation();
   private long bufferedBytes;
@@ -76,6 +79,7 @@ public final class PartitionedWriter implements SinkWriter {
       Function<List<PartitionValue>, String> directoryFormatter) {
     this.directoryFormatter = directoryFormatter;
     this.store = store;
+    uploadFactory = store::createUpload;
     this.format = format;
     this.layout = layout;
     this.directoryUri = directoryUri;
@@ -89,6 +93,11 @@ public final class PartitionedWriter implements SinkWriter {
   public void setMemoryReservation(MemoryReservation reservation) {
     memory = reservation;
     memory.setRevocationHandler(this::flushPartitions);
+  }
+
+  @Override
+  public void deferUploads(DeferredUploads uploads) {
+    uploadFactory = uri -> uploads.createUpload(store, uri);
   }
 
   /** Changes the text of each partition's values, which are in the order of the layout's. */
@@ -206,7 +215,9 @@ public final class PartitionedWriter implements SinkWriter {
               writerName,
               fileCount++,
               format.getFileSuffix());
-      openFile = new DataFileWriter(store, format, layout.getStoredColumns(), uri, partitionValues);
+      openFile =
+          new DataFileWriter(
+              uploadFactory.apply(uri), format, layout.getStoredColumns(), uri, partitionValues);
     }
     openFile.addBatch(rows);
     if (openFile.getWrittenBytes() >= targetFileBytes

@@ -10,6 +10,7 @@ import dev.keelson.protocol.connector.StagedFile;
 import dev.keelson.protocol.plan.SinkDefinition.Mode;
 import dev.keelson.spi.RowIds;
 import dev.keelson.spi.write.SinkWriter;
+import dev.keelson.storage.spool.DeferredUploads;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -53,6 +54,11 @@ public final class RowInserter implements SinkWriter {
   @Override
   public void setMemoryReservation(MemoryReservation memory) {
     files.setMemoryReservation(memory);
+  }
+
+  @Override
+  public void deferUploads(DeferredUploads uploads) {
+    files.deferUploads(uploads);
   }
 
   @Override
