@@ -41,9 +41,6 @@
     <kafka.version>4.4.0</kafka.version>
     <protobuf.version>4.36.2</protobuf.version>
     <ratis.version>3.3.0</ratis.version>
-    <errorprone.options>-XepDisableWarningsInGeneratedCode -Xep:ClassInitializationDeadlock:ERROR -XepExcludedPaths:.*/generated-sources/.* -XepOpt:NullAway:AnnotatedPackages=dev.keelson -XepOpt:NullAway:JSpecifyMode=true</errorprone.options>
-    <!-- The linters compile into target/lint, so that they can run beside the tests. -->
-    <keelson.buildDirectory>target</keelson.buildDirectory>
     <!-- One test JVM per 8 cores, and at least one: a system test starts up to 8 more processes. -->
     <test.forks>0.125C</test.forks>
   </properties>
@@ -383,7 +380,6 @@
   </dependencies>
 
   <build>
-    <directory>${project.basedir}/${keelson.buildDirectory}</directory>
     <plugins>
       <plugin>
         <artifactId>maven-dependency-plugin</artifactId>
@@ -437,7 +433,23 @@
   </build>
 
   <profiles>
-    <!-- Spotless, Error Prone and NullAway run unless the build has -Dquick. -->
+    <!-- The class path of Error Prone and NullAway, which scripts/check-java runs on a compiled module. -->
+    <profile>
+      <id>error-prone</id>
+      <dependencies>
+        <dependency>
+          <groupId>com.google.errorprone</groupId>
+          <artifactId>error_prone_core</artifactId>
+          <version>2.53.0</version>
+        </dependency>
+        <dependency>
+          <groupId>com.uber.nullaway</groupId>
+          <artifactId>nullaway</artifactId>
+          <version>0.14.4</version>
+        </dependency>
+      </dependencies>
+    </profile>
+    <!-- Spotless runs unless the build has -Dquick. -->
     <profile>
       <id>lint</id>
       <activation>
@@ -447,45 +459,6 @@
       </activation>
       <build>
         <plugins>
-          <plugin>
-            <artifactId>maven-compiler-plugin</artifactId>
-            <configuration>
-              <compilerArgs combine.children="append">
-                <arg>-XDcompilePolicy=simple</arg>
-                <arg>--should-stop=ifError=FLOW</arg>
-              </compilerArgs>
-              <annotationProcessorPaths>
-                <path>
-                  <groupId>com.google.errorprone</groupId>
-                  <artifactId>error_prone_core</artifactId>
-                  <version>2.53.0</version>
-                </path>
-                <path>
-                  <groupId>com.uber.nullaway</groupId>
-                  <artifactId>nullaway</artifactId>
-                  <version>0.14.4</version>
-                </path>
-              </annotationProcessorPaths>
-            </configuration>
-            <executions>
-              <execution>
-                <id>default-compile</id>
-                <configuration>
-                  <compilerArgs combine.children="append">
-                    <arg>-Xplugin:ErrorProne ${errorprone.options} -Xep:NullAway:ERROR</arg>
-                  </compilerArgs>
-                </configuration>
-              </execution>
-              <execution>
-                <id>default-testCompile</id>
-                <configuration>
-                  <compilerArgs combine.children="append">
-                    <arg>-Xplugin:ErrorProne ${errorprone.options} -Xep:NullAway:OFF</arg>
-                  </compilerArgs>
-                </configuration>
-              </execution>
-            </executions>
-          </plugin>
           <plugin>
             <groupId>com.diffplug.spotless</groupId>
             <artifactId>spotless-maven-plugin</artifactId>

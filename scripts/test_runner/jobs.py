@@ -22,7 +22,7 @@ class Tier(StrEnum):
 
 
 # The cores that the queue reserves for a job. Fault tests have timeouts, so they get more than they use on average.
-CORE_COUNTS = {Tier.LINT: 4.0, Tier.UNIT: 1.5, Tier.SERVICE: 1.5, Tier.CLUSTER: 3.0, Tier.KNOWN_ISSUES: 2.5}
+CORE_COUNTS = {Tier.LINT: 1.5, Tier.UNIT: 1.5, Tier.SERVICE: 1.5, Tier.CLUSTER: 3.0, Tier.KNOWN_ISSUES: 2.5}
 
 
 @dataclass(frozen=True)
@@ -41,15 +41,14 @@ class Job:
 
 def list_jobs(java_options: list[str]) -> list[Job]:
     modules = sorted(path.parents[1] for path in ROOT.glob("*/target/test-classpath.txt"))
-    return [*list_lint_jobs(), *(job for module in modules for job in list_test_jobs(module, java_options)), *list_known_issue_jobs()]
+    return [*list_lint_jobs(modules), *(job for module in modules for job in list_test_jobs(module, java_options)), *list_known_issue_jobs()]
 
 
-def list_lint_jobs() -> list[Job]:
-    # .mvn/jvm.config is tuned for short builds; the linters run long enough to gain from C2.
-    maven_options = {"MAVEN_OPTS": "-XX:TieredStopAtLevel=4 -XX:-UseSerialGC -XX:+UseParallelGC"}
-    maven_command = ("./mvnw", "--batch-mode", "--no-transfer-progress", "--quiet", "--fail-at-end", "--threads", "4")
+def list_lint_jobs(modules: list[Path]) -> list[Job]:
+    source_roots = [(module.name, kind) for module in modules for kind in ("main", "test") if (module / "src" / kind / "java").is_dir()]
     return [
-        Job("lint/java", Tier.LINT, (*maven_command, "-Dkeelson.buildDirectory=target/lint", "test-compile"), environment=maven_options),
+        *(Job(f"lint/{module_name}-{kind}", Tier.LINT, ("scripts/check-java", module_name, kind)) for module_name, kind in source_roots),
+        Job("lint/format", Tier.LINT, ("./mvnw", "--batch-mode", "--no-transfer-progress", "--quiet", "--fail-at-end", "--threads", "4", "validate")),
         Job("lint/scripts", Tier.LINT, ("scripts/check-scripts",)),
     ]
 
