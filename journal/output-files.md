@@ -16,7 +16,7 @@ verifying them took 3.3 s of the commit ([night-run-at-scale.md](night-run-at-sc
 | **Store the rows, and write them in a later stage** | Chosen. It needs only the planner, and that stage is sized from measured bytes. |
 
 The further stage costs one more encoding of the rows and their transfer, because a task reads the outputs of many workers. It is therefore used only above 256 tasks and two per slot,
-and when the estimate of a file is under 16 MB. An estimate after a filter, an inner join or an aggregation counts as a sixteenth, since a wrong "large" cannot be corrected later.
+and when the estimate of a file is under 16 MB, which [early uploads](early-uploads.md) later halved. An estimate after a filter, an inner join or an aggregation counts as a sixteenth, since a wrong "large" cannot be corrected later.
 
 A stage that scans a table is left alone. A job that only filters 40 TB needs no local disk today, and a wrong estimate would make it store its whole output there.
 
