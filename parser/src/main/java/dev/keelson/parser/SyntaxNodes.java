@@ -254,14 +254,19 @@ public final class SyntaxNodes {
         : createJoin(position, left, JoinType.CROSS, elements, null);
   }
 
-  private static SqlJoin createJoin(
+  /** {@code condition} is that of ON, or the column list of USING. */
+  public static SqlJoin createJoin(
       SqlParserPos position,
       SqlNode left,
       JoinType type,
       SqlNode right,
       @Nullable SqlNode condition) {
     JoinConditionType conditionType =
-        condition == null ? JoinConditionType.NONE : JoinConditionType.ON;
+        switch (condition) {
+          case null -> JoinConditionType.NONE;
+          case SqlNodeList _ -> JoinConditionType.USING;
+          default -> JoinConditionType.ON;
+        };
     return new SqlJoin(
         position,
         left,

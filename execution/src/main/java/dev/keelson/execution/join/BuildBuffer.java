@@ -18,6 +18,7 @@ import dev.keelson.execution.memory.BatchSizes;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,6 +58,9 @@ final class BuildBuffer {
 
   /** The table's copies of the byte strings. */
   private long stringBytes;
+
+  /** Whether the reservation covers an {@link IntervalIndex}, whichever keys the rows have. */
+  private boolean reservesIndex;
 
   BuildBuffer(JoinSchema schema, OperatorContext context, MemoryReservation reservation) {
     this.schema = schema;
@@ -129,10 +133,22 @@ final class BuildBuffer {
   }
 
   private long computeTableBytes() {
-    return JoinTableSize.computeSize(schema, keyBounds, fixedWidthBounds).byteCount() + stringBytes;
+    return JoinTableSize.computeSize(schema, keyBounds, fixedWidthBounds).byteCount()
+        + stringBytes
+        + (reservesIndex ? computeIndexBytes() : 0);
   }
 
-  private boolean tryReserve() {
+  private long computeIndexBytes() {
+    return (long) JoinTableSize.INTERVAL_INDEX_BYTES_PER_ROW * keyBounds.getRowCount();
+  }
+
+  /** Makes later reservations cover an {@link IntervalIndex}, if the join can have one. */
+  void includeIndexInReservations() {
+    reservesIndex = !schema.inequalities.isEmpty();
+  }
+
+  /** Returns whether the reservation now covers the table of the rows so far. */
+  boolean tryReserve() {
     long tableBytes = computeTableBytes();
     if (tableBytes > 3 * GroupTable.MAX_RETAINED_BYTES
         || stringBytes > 2 * GroupTable.MAX_RETAINED_BYTES) {
@@ -162,18 +178,38 @@ final class BuildBuffer {
     return reservation;
   }
 
-  /** Empties the buffer into a table. The reservation covers the table until the next batch. */
+  /**
+   * Empties the buffer into a table, after {@link #includeIndexInReservations}. The reservation
+   * covers the table until the next batch.
+   */
   JoinTable buildTable() {
-    return buildTable(BuildBatches.forOneThread(this::emitBatches, context));
+    return Objects.requireNonNull(tryBuildTable());
   }
 
-  private JoinTable buildTable(BuildBatches source) {
+  /**
+   * Like {@link #buildTable}, but keeps the rows and returns null if the table requires an index
+   * for which memory is refused. Later reservations then include that index.
+   */
+  @Nullable JoinTable tryBuildTable() {
+    return tryBuildTable(BuildBatches.forOneThread(this::emitBatches, context));
+  }
+
+  private @Nullable JoinTable tryBuildTable(BuildBatches source) {
     JoinTable table =
         new JoinTableBuilder(schema, keyBounds, fixedWidthBounds, source).buildTable();
+    boolean hasIndex =
+        IntervalIndex.isUseful(schema, table)
+            && (reservesIndex
+                || reservation.tryResize(
+                    Math.max(
+                        reservation.getReservedBytes(),
+                        table.getRetainedBytes() + computeIndexBytes())));
+    if (!hasIndex && IntervalIndex.isRequired(schema, table)) {
+      includeIndexInReservations();
+      return null;
+    }
     clear();
-    long intervalBytes = (long) IntervalIndex.BUILD_BYTES_PER_ROW * table.getRowCount();
-    if (IntervalIndex.isUseful(schema, table)
-        && reservation.tryResize(table.getRetainedBytes() + intervalBytes)) {
+    if (hasIndex) {
       table.setIntervals(IntervalIndex.tryBuildIndex(schema, table, source));
     }
     reservation.resize(Math.min(reservation.getReservedBytes(), table.getRetainedBytes()));
@@ -185,16 +221,20 @@ final class BuildBuffer {
    * does not fit. Either way the buffer is then empty.
    */
   @Nullable JoinTable tryBuildTable(BatchSource source, ParallelLoop.Runner runner) {
+    JoinTable table = null;
     if (tryReserve()) {
       if (hasDroppedBatches) {
-        return buildTable(BuildBatches.forOneThread(source, context));
+        table = tryBuildTable(BuildBatches.forOneThread(source, context));
+      } else if (keyBounds.getRowCount() < MIN_PARALLEL_ROW_COUNT) {
+        table = tryBuildTable();
+      } else {
+        table = tryBuildTable(BuildBatches.forSeveralThreads(batches, runner, context));
       }
-      return keyBounds.getRowCount() < MIN_PARALLEL_ROW_COUNT
-          ? buildTable()
-          : buildTable(BuildBatches.forSeveralThreads(batches, runner, context));
     }
-    clear();
-    return null;
+    if (table == null) {
+      clear();
+    }
+    return table;
   }
 
   /** Empties the buffer into {@code output}, which must not retain the batches. */

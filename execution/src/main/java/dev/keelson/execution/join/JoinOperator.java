@@ -324,7 +324,18 @@ public final class JoinOperator implements Operator {
             addBuildBatch(batch);
           });
     }
-    return spilledJoin == null ? buildBuffer.buildTable() : null;
+    if (spilledJoin != null) {
+      return null;
+    }
+    JoinTable table = buildBuffer.tryBuildTable();
+    if (table != null) {
+      return table;
+    }
+    if (buildBuffer.tryReserve() || tryKeepUnshared()) {
+      return buildBuffer.buildTable();
+    }
+    spillBuild();
+    return null;
   }
 
   /** Emits the output of every probe row so far, unless later rows can still change it. */

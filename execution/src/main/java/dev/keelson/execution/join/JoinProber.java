@@ -22,6 +22,9 @@ final class JoinProber {
   /** After a batch in which the bitmap drops less than half of the rows, this many skip it. */
   private static final int UNFILTERED_BATCH_COUNT = 16;
 
+  /** Testing the pairs of a shorter range takes less time than skipping those that cannot match. */
+  private static final int MIN_SKIPPED_RANGE_LENGTH = 12;
+
   private final JoinSchema schema;
   private final JoinTable table;
   private final GroupFinder finder;
@@ -210,6 +213,9 @@ final class JoinProber {
     if (needsOneMatch && probe.getRowCount() <= maxPairCount) {
       processFirstPairs(probe, isMatched);
     }
+    if (intervalSearcher != null && intervalSearcher.canSkipPositions()) {
+      processLongRanges(probe, intervalSearcher, maxPairCount, isMatched);
+    }
     for (int row = 0; row < probe.getRowCount(); ) {
       int rowPairCount = buildEnds[row] - buildStarts[row];
       if (needsOneMatch && isMatched[row]) {
@@ -225,6 +231,30 @@ final class JoinProber {
         row = processRows(probe, row, maxPairCount, isMatched);
       }
     }
+  }
+
+  /** Empties each long range, and processes those of its pairs that {@code searcher} finds. */
+  private void processLongRanges(
+      RowBatch probe, IntervalIndex.Searcher searcher, int maxPairCount, boolean[] isMatched) {
+    int pairCount = 0;
+    for (int row = 0; row < probe.getRowCount(); row++) {
+      int end = buildEnds[row];
+      if (end - buildStarts[row] < MIN_SKIPPED_RANGE_LENGTH) {
+        continue;
+      }
+      for (int position = searcher.findNextPosition(row, buildStarts[row], end);
+          position < end && !(isMatched[row] && schema.isFilter());
+          position = searcher.findNextPosition(row, position + 1, end)) {
+        probeRows[pairCount] = row;
+        buildRows[pairCount++] = position;
+        if (pairCount == maxPairCount) {
+          processPairs(probe, pairCount, isMatched);
+          pairCount = 0;
+        }
+      }
+      buildStarts[row] = end;
+    }
+    processPairs(probe, pairCount, isMatched);
   }
 
   /**

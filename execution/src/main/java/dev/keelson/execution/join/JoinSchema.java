@@ -64,6 +64,9 @@ final class JoinSchema {
   /** Reads the columns of {@link #residualColumns}. */
   final @Nullable Expression residualCondition;
 
+  /** The bounds of an {@link IntervalIndex}. They read the columns of {@link #residualColumns}. */
+  final List<JoinInequality> inequalities;
+
   /** The reduced probe columns in which a NULL matches no row. */
   final int[] nullRejectingColumns;
 
@@ -106,6 +109,11 @@ final class JoinSchema {
     outputColumns = new ColumnSelection(outputSources, fixedWidthBuildColumns, bytesBuildColumns);
     residualColumns =
         new ColumnSelection(residualSources, fixedWidthBuildColumns, bytesBuildColumns);
+    inequalities =
+        residualCondition == null
+            ? List.of()
+            : JoinInequality.chooseBounds(
+                JoinInequality.findInequalities(residualCondition, residualColumns::isProbeColumn));
     List<Integer> columns = new ArrayList<>();
     for (int index = 0; index < probe.keyColumns.length; index++) {
       if (!matchesNulls(index)) {

@@ -18,6 +18,9 @@ import java.util.List;
  * @param hasDenseKeys whether a bitmap indexes the keys, instead of a hash table
  */
 public record JoinTableSize(long byteCount, boolean hasDenseKeys) {
+  /** The further peak memory of a table whose rows are sorted for a {@link JoinInequality}. */
+  public static final int INTERVAL_INDEX_BYTES_PER_ROW = 72;
+
   private static final JoinTableSize TOO_LARGE = new JoinTableSize(Long.MAX_VALUE / 2, false);
   private static final int MAX_ROW_COUNT = 1 << 28;
 

@@ -42,6 +42,7 @@ final class SpilledJoin implements AutoCloseable {
         new PartitionedSpill(schema.build.types, schema.build.keyColumns, level, context);
     this.probeRows = createProbeSpill();
     buffer.drainBatches(buildRows);
+    buffer.includeIndexInReservations();
   }
 
   private PartitionedSpill createProbeSpill() {

@@ -41,8 +41,13 @@ public final class RangeSample implements BatchConsumer, AutoCloseable {
 
   /** Returns the order of the first {@code keyCount} columns of {@link #selectKeys}. */
   public SortOrder createKeyOrder(int keyCount) {
+    return createKeyOrder(node.getKeysList().subList(0, keyCount));
+  }
+
+  /** Returns the order of {@code inputKeys} for rows that have only those columns. */
+  SortOrder createKeyOrder(List<SortKey> inputKeys) {
     List<SortKey> keys = new ArrayList<>();
-    for (SortKey key : node.getKeysList().subList(0, keyCount)) {
+    for (SortKey key : inputKeys) {
       keys.add(key.toBuilder().setColumnIndex(keys.size()).build());
     }
     return new SortOrder(keys, keyTypes);

@@ -62,9 +62,14 @@ public final class RowSorter {
       sortKeys.add(SortKey.newBuilder().setColumnIndex(index).build());
       columns[index] = new LongColumn(rowCount, keys[index], null);
     }
-    RowSorter sorter =
-        new RowSorter(new SortOrder(sortKeys, Collections.nCopies(keys.length, DataType.BIGINT)));
-    sorter.sortRows(new RowBatch(rowCount, columns));
+    return computePermutation(
+        new SortOrder(sortKeys, Collections.nCopies(keys.length, DataType.BIGINT)),
+        new RowBatch(rowCount, columns));
+  }
+
+  static int[] computePermutation(SortOrder order, RowBatch rows) {
+    RowSorter sorter = new RowSorter(order);
+    sorter.sortRows(rows);
     return sorter.rows;
   }
 

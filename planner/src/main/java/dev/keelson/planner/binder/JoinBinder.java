@@ -25,6 +25,7 @@ import org.apache.calcite.sql.SqlJoin;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
+import org.apache.calcite.sql.SqlOperator;
 import org.apache.calcite.sql.SqlUtil;
 import org.apache.calcite.sql.fun.SqlStdOperatorTable;
 import org.apache.calcite.sql.parser.SqlParserPos;
@@ -54,13 +55,16 @@ final class JoinBinder {
               : "A join needs exactly one of NATURAL, ON and USING");
     }
     return switch (join.getJoinType()) {
-      case INNER, CROSS, COMMA -> joinInputs(JoinNode.Type.INNER);
-      case LEFT -> joinInputs(JoinNode.Type.LEFT);
+      case INNER, CROSS, COMMA, ASOF -> joinInputs(JoinNode.Type.INNER);
+      case LEFT, LEFT_ASOF -> joinInputs(JoinNode.Type.LEFT);
       case RIGHT -> joinInputs(JoinNode.Type.RIGHT);
       case FULL -> joinInputs(JoinNode.Type.FULL);
       case LEFT_SEMI_JOIN, LEFT_ANTI_JOIN -> filterLeftInput();
-      default -> throw BindException.createUnsupported(join, join.getJoinType() + " JOIN");
     };
+  }
+
+  private boolean isAsOf() {
+    return join.getJoinType() == JoinType.ASOF || join.getJoinType() == JoinType.LEFT_ASOF;
   }
 
   /** A semi or anti join is {@code WHERE [NOT] EXISTS (SELECT ... FROM right WHERE condition)}. */
@@ -127,6 +131,9 @@ final class JoinBinder {
         conjuncts.isEmpty()
             ? ScalarConverter.BUILDER.makeLiteral(true)
             : RexNodes.combineTerms(SqlStdOperatorTable.AND, conjuncts);
+    if (isAsOf() && (snapshot.isPresent() || !parameters.getArguments().isEmpty())) {
+      throw BindException.createUnsupported(join, "ASOF JOIN with a lateral or temporal table");
+    }
     BoundRelation rows;
     if (snapshot.isPresent()) {
       rows =
@@ -139,7 +146,12 @@ final class JoinBinder {
     } else if (parameters.getArguments().isEmpty()) {
       rows =
           new BoundRelation.Join(
-              type, left.relation(), left.namespace().fieldCount(), right.relation(), condition);
+              type,
+              left.relation(),
+              left.namespace().fieldCount(),
+              right.relation(),
+              condition,
+              isAsOf());
     } else {
       rows = createLateralJoin(type, right.relation(), condition, parameters);
     }
@@ -246,9 +258,12 @@ final class JoinBinder {
       rightColumns.remove(rightColumn);
       mergedColumns.addAll(List.of(leftColumn, rightColumn));
       List<RexNode> values = List.of(leftColumn.value(), rightColumn.value());
-      conjuncts.add(
-          from.context()
-              .applyOperator(SqlStdOperatorTable.EQUALS, name.getParserPosition(), values));
+      // The last column of an ASOF JOIN's USING clause is its time.
+      SqlOperator comparison =
+          isAsOf() && columns.size() == names.size() - 1
+              ? SqlStdOperatorTable.GREATER_THAN_OR_EQUAL
+              : SqlStdOperatorTable.EQUALS;
+      conjuncts.add(from.context().applyOperator(comparison, name.getParserPosition(), values));
       columns.add(new Column(leftColumn.name(), mergeValues(values, name)));
     }
     columns.addAll(leftColumns);

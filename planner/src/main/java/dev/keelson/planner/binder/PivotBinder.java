@@ -129,7 +129,8 @@ final class PivotBinder {
                 input.relation(),
                 input.namespace().fieldCount(),
                 indexRows,
-                ScalarConverter.BUILDER.makeLiteral(true)),
+                ScalarConverter.BUILDER.makeLiteral(true),
+                false),
             outputs);
     if (unpivot.includeNulls) {
       return query;

@@ -145,7 +145,8 @@ final class ZeroSignRewriter {
                   inputs.getFirst(),
                   join.leftFieldCount(),
                   inputs.getLast(),
-                  scope.rewriteValue(join.condition()).value()),
+                  scope.rewriteValue(join.condition()).value(),
+                  join.isAsOf()),
               signs);
       case TemporalJoin join ->
           new SignedRelation(

@@ -1,5 +1,6 @@
 package dev.keelson.planner.logical;
 
+import dev.keelson.execution.join.JoinInequality;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.JoinNode;
 import dev.keelson.protocol.plan.PlanNode;
@@ -36,21 +37,34 @@ public final class Joins {
 
   /** Returns the join {@code node} on a probe input with appended columns, emitting all columns. */
   public static LogicalNode widenProbe(LogicalNode node, LogicalNode probe) {
-    int oldCount = node.getInput(0).getColumnCount();
-    int addedCount = probe.getColumnCount() - oldCount;
     LogicalNode build = node.getInput(1);
     JoinNode.Builder join =
-        node.getOperator().getJoin().toBuilder()
+        shiftBuildColumns(
+                node.getOperator().getJoin(),
+                node.getInput(0).getColumnCount(),
+                probe.getColumnCount())
             .clearOutputColumns()
             .addAllOutputColumns(
                 Nodes.listRange(0, probe.getColumnCount() + build.getColumnCount()));
-    if (join.hasResidualCondition()) {
-      join.setResidualCondition(
-          Expressions.remapColumns(
-              join.getResidualCondition(),
-              column -> column < oldCount ? column : column + addedCount));
-    }
     return createJoin(join, probe, build).setName(node.getName());
+  }
+
+  /** Returns {@code join} for a probe input to which columns have been appended. */
+  public static JoinNode.Builder shiftBuildColumns(
+      JoinNode join, int oldProbeCount, int newProbeCount) {
+    return remapBuildColumns(join, oldProbeCount, column -> column + newProbeCount - oldProbeCount)
+        .clearBuildKeyColumns()
+        .addAllBuildKeyColumns(join.getBuildKeyColumnsList());
+  }
+
+  /** Returns {@code rows} of one input of the join {@code node}, with NULLs for the other input. */
+  public static LogicalNode padWithNulls(LogicalNode node, int inputIndex, LogicalNode rows) {
+    List<Expression> columns = new ArrayList<>();
+    node.getInput(1 - inputIndex)
+        .getTypes()
+        .forEach(type -> columns.add(Expressions.createNull(type)));
+    columns.addAll(inputIndex * columns.size(), rows.getColumns());
+    return rows.addProject(columns);
   }
 
   /** Returns {@code join} for a build input in which {@code buildMapping} finds each column. */
@@ -100,6 +114,12 @@ public final class Joins {
       conjuncts.addAll(Expressions.splitConjuncts(join.getResidualCondition()));
     }
     return conjuncts;
+  }
+
+  public static List<JoinInequality> listInequalities(LogicalNode node) {
+    int probeCount = node.getInput(0).getColumnCount();
+    return JoinInequality.findInequalities(
+        node.getOperator().getJoin().getResidualCondition(), column -> column < probeCount);
   }
 
   public static Expression createNullSafeEquality(Expression left, Expression right) {
@@ -172,6 +192,7 @@ public final class Joins {
             .addAllProbeKeyColumns(join.getBuildKeyColumnsList())
             .addAllBuildKeyColumns(join.getProbeKeyColumnsList())
             .addAllNullsMatch(join.getNullsMatchList())
+            .setHasRangeKey(join.getHasRangeKey())
             .setReferencedKeyFraction(join.getReferencedKeyFraction());
     join.getOutputColumnsList()
         .forEach(index -> swapped.addOutputColumns(mapping.applyAsInt(index)));

@@ -12,6 +12,7 @@ import dev.keelson.protocol.plan.SortKey;
 import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.protocol.plan.TypeDescriptor;
 import dev.keelson.protocol.plan.UnionNode;
+import dev.keelson.protocol.plan.UnnestNode;
 import dev.keelson.protocol.plan.ValuesNode;
 import dev.keelson.protocol.plan.WindowNode;
 import dev.keelson.spi.function.BuiltInAggregate;
@@ -95,6 +96,15 @@ public final class Nodes {
         .addAllArgumentColumns(argumentColumns.stream().map(Expression::getColumnIndex).toList())
         .addAllArgumentTypes(Expressions.getTypes(argumentColumns))
         .build();
+  }
+
+  /** Returns a node that appends to each row an element of {@code array}, and its position. */
+  public static LogicalNode createUnnest(LogicalNode input, Expression array, boolean isOuter) {
+    return LogicalNode.create(
+        PlanNode.newBuilder().setUnnest(UnnestNode.newBuilder().setIsOuter(isOuter)),
+        concatenate(
+            input.getTypes(), List.of(array.getType().getFields(0).getType(), Expressions.INTEGER)),
+        input.addProject(concatenate(input.getColumns(), List.of(array))));
   }
 
   public static LogicalNode createWindow(LogicalNode input, WindowNode.Builder window) {

@@ -1,6 +1,5 @@
 package dev.keelson.planner.optimizer;
 
-import com.google.common.collect.Lists;
 import dev.keelson.planner.logical.Expressions;
 import dev.keelson.planner.logical.Joins;
 import dev.keelson.planner.logical.LogicalNode;
@@ -14,30 +13,24 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Rewrites a join on {@code a = b OR c = d}, which would test every pair of rows, to one hash join
- * per disjunct. Each omits the pairs that an earlier disjunct accepts. The unmatched rows are those
- * that pass an anti join on every disjunct.
+ * Rewrites a join on {@code a = b OR c = d}, which would test every pair of rows or of a frequent
+ * key, to one hash join per disjunct. Each omits the pairs that an earlier disjunct accepts. The
+ * unmatched rows are those that pass an anti join on every disjunct.
  */
 final class DisjunctiveJoins {
   private static final int MAX_DISJUNCT_COUNT = 8;
-
-  /** With a smaller input, testing every pair is as fast. */
-  private static final double MIN_INPUT_ROWS = 8;
 
   private DisjunctiveJoins() {}
 
   static void splitJoins(LogicalPlan plan, TableStatistics statistics) {
     JoinCardinality cardinality = new JoinCardinality(statistics);
     for (LogicalNode node : plan.listNodes()) {
-      if (node.getOperator().hasJoin()
-          && node.getOperator().getJoin().getType() != JoinNode.Type.SINGLE
-          && node.getOperator().getJoin().getProbeKeyColumnsCount() == 0
-          && node.getInputs().stream()
-              .allMatch(input -> cardinality.estimateRows(input) >= MIN_INPUT_ROWS)) {
-        Joins.listConjuncts(node).stream()
+      JoinNode join = node.getOperator().getJoin();
+      if (join.hasResidualCondition() && join.getType() != JoinNode.Type.SINGLE) {
+        Expressions.splitConjuncts(join.getResidualCondition()).stream()
             .filter(conjunct -> hasKeyInEachDisjunct(conjunct, node.getInput(0).getColumnCount()))
             .findFirst()
-            .filter(_ -> statistics.isRepeatable(node))
+            .filter(_ -> cardinality.needsFurtherKey(node) && statistics.isRepeatable(node))
             .ifPresent(
                 disjunction -> node.replaceWith(Nodes.createUnion(splitJoin(node, disjunction))));
       }
@@ -45,13 +38,33 @@ final class DisjunctiveJoins {
   }
 
   private static boolean hasKeyInEachDisjunct(Expression conjunct, int probeCount) {
-    List<Expression> disjuncts = Expressions.splitOperands(conjunct, BuiltInScalar.OR);
+    List<Expression> disjuncts = listDisjuncts(conjunct);
     // A key is computed for all rows, including those for which an earlier disjunct holds.
     return disjuncts.size() <= MAX_DISJUNCT_COUNT
         && !Predicates.needsGuard(conjunct)
         && disjuncts.stream()
             .allMatch(
                 disjunct -> JoinKeys.hasKey(Expressions.splitConjuncts(disjunct), probeCount));
+  }
+
+  /** Also returns each equality of {@code x IN (a, b)}. */
+  private static List<Expression> listDisjuncts(Expression condition) {
+    List<Expression> disjuncts = new ArrayList<>();
+    for (Expression term : Expressions.splitOperands(condition, BuiltInScalar.OR)) {
+      List<Expression> operands = Expressions.getArguments(term);
+      if (Expressions.isCall(term, BuiltInScalar.IN)) {
+        operands.stream()
+            .skip(1)
+            .map(
+                candidate ->
+                    Expressions.createCall(
+                        BuiltInScalar.EQUAL, Expressions.BOOLEAN, operands.getFirst(), candidate))
+            .forEach(disjuncts::add);
+      } else {
+        disjuncts.add(term);
+      }
+    }
+    return disjuncts;
   }
 
   /** Returns nodes that together emit the rows of the join {@code node}. */
@@ -62,7 +75,7 @@ final class DisjunctiveJoins {
     List<Expression> exclusions = new ArrayList<>();
     List<LogicalNode> parts = new ArrayList<>();
     LogicalNode[] unmatched = {node.getInput(0), node.getInput(1)};
-    for (Expression disjunct : Expressions.splitOperands(disjunction, BuiltInScalar.OR)) {
+    for (Expression disjunct : listDisjuncts(disjunction)) {
       List<Expression> conjuncts = Nodes.concatenate(List.of(disjunct), otherConjuncts);
       if (join.getType() == JoinNode.Type.SEMI) {
         parts.add(createHashJoin(JoinNode.Type.SEMI, unmatched[0], node.getInput(1), conjuncts));
@@ -85,11 +98,7 @@ final class DisjunctiveJoins {
     }
     for (int inputIndex = 0; inputIndex < 2; inputIndex++) {
       if (Joins.emitsUnmatchedRows(join.getType(), inputIndex)) {
-        List<Expression> columns =
-            new ArrayList<>(
-                Lists.transform(node.getInput(1 - inputIndex).getTypes(), Expressions::createNull));
-        columns.addAll(inputIndex * columns.size(), unmatched[inputIndex].getColumns());
-        parts.add(unmatched[inputIndex].addProject(columns));
+        parts.add(Joins.padWithNulls(node, inputIndex, unmatched[inputIndex]));
       }
     }
     return parts.stream()

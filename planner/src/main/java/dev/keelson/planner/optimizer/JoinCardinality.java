@@ -17,6 +17,15 @@ import java.util.function.ToDoubleFunction;
 final class JoinCardinality {
   private static final double MAX_ANNOTATED_KEY_FRACTION = 0.1;
 
+  /** Writers of Parquet files abandon a dictionary at about this many distinct values per row. */
+  private static final double DISTINCT_STRING_FRACTION = 0.2;
+
+  /** With a smaller input, testing every pair is as fast as a hash join. */
+  private static final double MIN_HASHED_ROWS = 8;
+
+  /** Testing this many pairs takes about as long as joining a row once more. */
+  private static final double MAX_PAIRS_PER_ROW = 32;
+
   private final TableStatistics statistics;
   private final RowEstimator estimator;
 
@@ -59,6 +68,21 @@ final class JoinCardinality {
     }
   }
 
+  /** Returns whether the keys of a join, if any, leave many pairs per input row to be tested. */
+  boolean needsFurtherKey(LogicalNode node) {
+    JoinNode join = node.getOperator().getJoin();
+    double probeRows = estimateRows(node.getInput(0));
+    double buildRows = estimateRows(node.getInput(1));
+    if (join.getProbeKeyColumnsCount() == 0) {
+      return Math.min(probeRows, buildRows) >= MIN_HASHED_ROWS;
+    }
+    double keyCount =
+        Math.max(
+            estimateGroupCount(node.getInput(0), join.getProbeKeyColumnsList()),
+            estimateGroupCount(node.getInput(1), join.getBuildKeyColumnsList()));
+    return probeRows * buildRows / keyCount > MAX_PAIRS_PER_ROW * (probeRows + buildRows);
+  }
+
   /** Returns the distinct values of a column before filters, from the scan that it comes from. */
   double estimateDistinctCount(LogicalNode node, int column) {
     // Without statistics a column is assumed not to be a key, because that error costs less.
@@ -80,7 +104,12 @@ final class JoinCardinality {
         switch (node.getKind()) {
           case SCAN -> {
             OptionalLong bound = statistics.getDistinctCount(node, column);
-            yield bound.isPresent() ? (double) bound.getAsLong() : defaultCount;
+            if (bound.isPresent()) {
+              yield (double) bound.getAsLong();
+            }
+            yield statistics.hasMostlyDistinctValues(node, column)
+                ? Math.max(defaultCount, DISTINCT_STRING_FRACTION * estimateUnfilteredRows(node))
+                : defaultCount;
           }
           case PROJECT -> {
             Expression value = operator.getProject().getProjections(column);

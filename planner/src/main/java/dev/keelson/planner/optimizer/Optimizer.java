@@ -45,6 +45,7 @@ public final class Optimizer {
     narrowPlan(plan);
     if (statistics.isPresent()) {
       plan.listNodes().forEach(node -> RangeSelectivity.annotateFilter(node, statistics.get()));
+      InequalityReduction.reduceJoins(plan, new JoinCardinality(statistics.get()));
       plan.listNodes().forEach(SelectionAggregates::rewriteAggregate);
       plan.listNodes().forEach(DistinctRemoval::removeIfRedundant);
       LeftJoinPullUp.pullUpJoins(plan, new JoinCardinality(statistics.get()));
@@ -55,6 +56,7 @@ public final class Optimizer {
       WindowPushdown.pushWindows(plan, new JoinCardinality(statistics.get()));
       plan.listNodes().forEach(WindowDistances::annotateWindow);
       DisjunctiveJoins.splitJoins(plan, statistics.get());
+      MembershipJoins.addKeys(plan, statistics.get());
       plan.listNodes().forEach(NestedLoopOperands::precomputeOperands);
       TopRowThreshold.addThresholds(plan, statistics.get());
       ProjectMerging.mergeProjects(plan);

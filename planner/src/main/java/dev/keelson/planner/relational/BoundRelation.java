@@ -45,12 +45,14 @@ public sealed interface BoundRelation {
       List<RexCall> calls)
       implements BoundRelation {}
 
+  /** If {@code isAsOf}, a left row joins only its nearest match by the condition's inequality. */
   record Join(
       JoinNode.Type type,
       BoundRelation left,
       int leftFieldCount,
       BoundRelation right,
-      RexNode condition)
+      RexNode condition,
+      boolean isAsOf)
       implements BoundRelation {}
 
   /** Evaluates {@code right} for each left row, with {@code arguments} as its parameters. */

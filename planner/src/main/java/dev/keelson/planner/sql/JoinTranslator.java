@@ -65,6 +65,12 @@ final class JoinTranslator {
   }
 
   LogicalNode translateJoin() {
+    if (join.isAsOf() && (translator.isStream() || RelTranslator.hasSubquery(join.condition()))) {
+      throw RelTranslator.createUnsupportedError(
+          translator.isStream()
+              ? "ASOF JOIN in a stream job"
+              : "A subquery in the condition of ASOF JOIN");
+    }
     Map<RexNode, Expression> leftValues = new LinkedHashMap<>();
     Map<RexNode, Expression> rightValues = new LinkedHashMap<>();
     LogicalNode leftInput = left.getNode();
@@ -74,7 +80,7 @@ final class JoinTranslator {
     }
     // Only an inner join evaluates a subquery after the operands that read the other input.
     boolean startsWithInnerJoin =
-        type == JoinNode.Type.INNER
+        (type == JoinNode.Type.INNER && !join.isAsOf())
             || ((left.hasPartialSubquery() || right.hasPartialSubquery())
                 && !translator.isStream()
                 && !needsSubqueryAsKey());
@@ -120,7 +126,11 @@ final class JoinTranslator {
                   BuiltInScalar.COALESCE, column.getType(), column, rightDomainColumns.get(index))
               : column);
     }
-    return Joins.createJoin(type, left.getNode(), right.getNode(), conjuncts).addProject(outputs);
+    LogicalNode result =
+        join.isAsOf()
+            ? AsOfJoins.createJoin(type, left.getNode(), right.getNode(), conjuncts)
+            : Joins.createJoin(type, left.getNode(), right.getNode(), conjuncts);
+    return result.addProject(outputs);
   }
 
   /** Returns whether the nodes that {@code scope} has added to {@code input} are deterministic. */

@@ -515,7 +515,12 @@ final class SubqueryTranslator {
   }
 
   private Domain createDomain(List<Expression> outerValues) {
-    return new Domain(Nodes.createDistinct(scope.getNode().addProject(outerValues)));
+    // The position of a filter determines the state of a stream job.
+    LogicalNode values =
+        translator.isStream()
+            ? scope.getNode().addProject(outerValues)
+            : Domain.markAsDomain(scope.getNode().addProject(List.of(), outerValues));
+    return new Domain(Nodes.createDistinct(values));
   }
 
   private List<Expression> addRowId(List<Expression> outerValues) {

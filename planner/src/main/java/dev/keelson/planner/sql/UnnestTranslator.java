@@ -11,7 +11,6 @@ import dev.keelson.planner.relational.BoundRelation.Unnest;
 import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.FieldDescriptor;
-import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.plan.UnnestNode;
 import dev.keelson.spi.function.BuiltInScalar;
 import java.util.ArrayList;
@@ -37,13 +36,7 @@ final class UnnestTranslator {
                 arrays.stream().map(UnnestTranslator::getElementField).toList(),
                 arrays);
     LogicalNode input = scope.getNode();
-    LogicalNode node =
-        LogicalNode.create(
-            PlanNode.newBuilder().setUnnest(UnnestNode.newBuilder().setIsOuter(isOuter)),
-            Nodes.concatenate(
-                input.getTypes(),
-                List.of(TypeCodec.encodeType(getElementField(array).type()), Expressions.INTEGER)),
-            input.addProject(Nodes.concatenate(input.getColumns(), List.of(array))));
+    LogicalNode node = Nodes.createUnnest(input, array, isOuter);
     scope.setNode(node);
     Expression element = node.getColumn(input.getColumnCount());
     List<Expression> elements = arrays.size() == 1 ? List.of(element) : listFields(element);

@@ -124,6 +124,9 @@ final class JoinBroadcaster {
     double shuffledRowCount =
         countShuffledRows(inputIndex, rowCount) / (hasStringKeys ? STRING_KEY_COST : 1);
     return rowCount <= Math.max(1, inputs.estimateRows(1 - inputIndex)) * ESTIMATE_ERROR
+        && (Joins.listInequalities(node).isEmpty()
+            || sizing.fitsBroadcastMemory(
+                rowCount, rowBytes + JoinTableSize.INTERVAL_INDEX_BYTES_PER_ROW))
         && !(inputs.isKeyFilterUseful(inputIndex) && !sizing.fitsSingleTask(rowCount, 0))
         && (inputs.isMeasured(inputIndex) && JoinInputs.hasFixedWidthRows(input)
             ? sizing.isMeasuredBroadcastBetter(

@@ -45,7 +45,18 @@ final class JoinPlacer {
       shuffler.shuffleStoredInputEarly();
       return Optional.empty();
     }
-    if (isColocated()) {
+    JoinDivider divider = new JoinDivider(placer, plan, sizing, node);
+    boolean isColocated = isColocated();
+    if (divider.needsMeasurement()) {
+      placer.requestStorage(node.getInput(inputs.getSmallerInput()));
+      return Optional.empty();
+    }
+    Optional<LogicalNode> divided = divider.divideJoin(isColocated);
+    if (divided.isPresent()) {
+      node.replaceWith(divided.get().addProject(List.of(), divided.get().getColumns()));
+      return placer.placeNode(divided.get()).map(placement -> placement.mapThrough(node, 0));
+    }
+    if (isColocated) {
       return placeColocatedJoin();
     }
     if (broadcaster.broadcastPages()) {

@@ -37,7 +37,9 @@ final class RangePartitioning {
             PlanNode.newBuilder().setRangeIndex(ranges),
             Nodes.concatenate(
                 input.getTypes(),
-                Collections.nCopies(ranges.hasWindowContext() ? 2 : 1, Expressions.BIGINT)),
+                Collections.nCopies(
+                    ranges.hasWindowContext() || ranges.getEndKeysCount() > 0 ? 2 : 1,
+                    Expressions.BIGINT)),
             input,
             sample)
         .setName(input.getName());

@@ -279,9 +279,13 @@ final class Sizing {
    * whereas they share a shuffle.
    */
   boolean isBroadcastBetter(double buildRowCount, double rowBytes, double shuffledRowCount) {
-    return buildRowCount * getEntryBytes(rowBytes)
-            <= cluster.getTaskMemoryBytesPerWorker() * BROADCAST_MEMORY_FRACTION
+    return fitsBroadcastMemory(buildRowCount, rowBytes)
         && isBuildFaster(buildRowCount, rowBytes, shuffledRowCount);
+  }
+
+  boolean fitsBroadcastMemory(double buildRowCount, double rowBytes) {
+    return buildRowCount * getEntryBytes(rowBytes)
+        <= cluster.getTaskMemoryBytesPerWorker() * BROADCAST_MEMORY_FRACTION;
   }
 
   /**
