@@ -15,6 +15,10 @@ public final class ObjectStores implements ObjectStore, AutoCloseable {
 
   private final ObjectStore fileStore = new FileObjectStore();
   private final S3Connection s3Connection;
+
+  /** For the buckets that have variables of their own, by {@link BucketVariables#formatSuffix}. */
+  private final Map<String, S3Connection> bucketConnections;
+
   private final boolean hasLowPriority;
 
   /** Configures S3 from the {@code AWS_*} variables of this process. */
@@ -24,22 +28,32 @@ public final class ObjectStores implements ObjectStore, AutoCloseable {
 
   /** Configures S3 from the {@code AWS_*} variables in {@code environment}. */
   public ObjectStores(Map<String, String> environment) {
-    this(new S3Connection(environment), false);
+    this(
+        new S3Connection(environment),
+        BucketVariables.resolveEnvironments(environment).entrySet().stream()
+            .collect(
+                Collectors.toMap(Map.Entry::getKey, entry -> new S3Connection(entry.getValue()))),
+        false);
   }
 
-  private ObjectStores(S3Connection s3Connection, boolean hasLowPriority) {
+  private ObjectStores(
+      S3Connection s3Connection,
+      Map<String, S3Connection> bucketConnections,
+      boolean hasLowPriority) {
+    this.bucketConnections = bucketConnections;
     this.s3Connection = s3Connection;
     this.hasLowPriority = hasLowPriority;
   }
 
   @Override
   public ObjectStore withLowPriority() {
-    return new ObjectStores(s3Connection, true);
+    return new ObjectStores(s3Connection, bucketConnections, true);
   }
 
   /** Makes rejected S3 keys an outage, even if the server has accepted no request of this store. */
   public void assumeAuthenticated() {
     s3Connection.assumeAuthenticated();
+    bucketConnections.values().forEach(S3Connection::assumeAuthenticated);
   }
 
   @Override
@@ -122,6 +136,7 @@ public final class ObjectStores implements ObjectStore, AutoCloseable {
   @Override
   public void close() {
     s3Connection.close();
+    bucketConnections.values().forEach(S3Connection::close);
   }
 
   private ObjectStore selectStore(String uri) {
@@ -129,7 +144,8 @@ public final class ObjectStores implements ObjectStore, AutoCloseable {
       return fileStore;
     }
     if (uri.startsWith(ObjectUris.S3_PREFIX)) {
-      return s3Connection.getStore(hasLowPriority);
+      String suffix = BucketVariables.formatSuffix(S3Location.parseUri(uri).bucket());
+      return bucketConnections.getOrDefault(suffix, s3Connection).getStore(hasLowPriority);
     }
     throw new KeelsonException(
         ErrorCode.INVALID_OPTION,

@@ -15,6 +15,7 @@ public final class ObjectUris {
   static final String S3_PREFIX = "s3://";
   private static final int MAX_LINK_COUNT = 40;
   private static final Pattern SCHEME = Pattern.compile("[a-zA-Z][a-zA-Z0-9+.-]*://");
+  private static final Pattern HADOOP_SCHEME = Pattern.compile("^s3[an]:");
 
   private ObjectUris() {}
 
@@ -36,9 +37,14 @@ public final class ObjectUris {
       return toUri(toPath(location));
     }
     if (SCHEME.matcher(location).lookingAt()) {
-      return location.replaceAll("/+$", "");
+      return replaceHadoopScheme(location).replaceAll("/+$", "");
     }
     return toUri(baseDirectory.resolve(parsePath(location)));
+  }
+
+  /** Replaces Hadoop's schemes {@code s3a} and {@code s3n} by {@code s3}. */
+  public static String replaceHadoopScheme(String uri) {
+    return HADOOP_SCHEME.matcher(uri).replaceFirst("s3:");
   }
 
   /**

@@ -86,6 +86,7 @@ final class S3Clients {
                     configuration
                         .addExecutionInterceptor(new S3ResponseVerifier())
                         .addExecutionInterceptor(new ThrottlingDetector())
+                        .addExecutionInterceptor(new S3RequestHeaders(environment))
                         .addExecutionInterceptor(credentialMonitor)
                         .retryStrategy(
                             AwsRetryStrategy.standardRetryStrategy().toBuilder()
@@ -170,7 +171,7 @@ final class S3Clients {
                         + " AWS_EC2_METADATA_DISABLED=false to use the instance role"));
   }
 
-  private static Optional<String> findVariable(Map<String, String> environment, String... names) {
+  static Optional<String> findVariable(Map<String, String> environment, String... names) {
     return Arrays.stream(names)
         .map(environment::get)
         .filter(Objects::nonNull)

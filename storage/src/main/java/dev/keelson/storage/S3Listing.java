@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
@@ -34,7 +35,8 @@ import software.amazon.awssdk.services.s3.model.S3Object;
  * not used, and {@code start-after} only names keys directly in the listed prefix.
  *
  * <p>A distributed MinIO sometimes never answers for a token, however often the request is
- * repeated. The listing then restarts, and skips the keys that it has returned.
+ * repeated. The listing then restarts, and skips the keys that it has returned. It first waits as
+ * long as the restart would take, because a page of Amazon S3 can also be slow.
  */
 final class S3Listing {
   private static final Logger LOGGER = LoggerFactory.getLogger(S3Listing.class);
@@ -103,6 +105,9 @@ final class S3Listing {
     private @Nullable String token;
     private @Nullable String lastSkippedKey;
 
+    /** The time of the requests since the start of {@link #range}. */
+    private Duration rangeTime = Duration.ZERO;
+
     private String lastListedKey = "";
 
     /** The indexes of the slashes in {@link #lastListedKey} that end an extended directory name. */
@@ -125,7 +130,9 @@ final class S3Listing {
     }
 
     Page readPage() {
+      long startNanos = System.nanoTime();
       ListObjectsV2Response response = location.executeRequest("list", this::requestPage);
+      rangeTime = rangeTime.plusNanos(System.nanoTime() - startNanos);
       List<S3Object> objects =
           response.contents().stream().filter(object -> isNew(object.key())).toList();
       if (range.isSingleKey()) {
@@ -197,6 +204,7 @@ final class S3Listing {
 
     private void rewindRange() {
       token = null;
+      rangeTime = Duration.ZERO;
       lastListedKey = Objects.requireNonNullElse(range.startAfter(), "");
       extendedNameEnds.clear();
     }
@@ -207,7 +215,7 @@ final class S3Listing {
         if (!isOrdered) {
           return client.listObjectsV2(request.build());
         }
-        Duration timeout = continuationTimeout;
+        Duration timeout = Collections.max(List.of(continuationTimeout, rangeTime));
         try {
           return client.listObjectsV2(
               request.overrideConfiguration(options -> options.apiCallTimeout(timeout)).build());

@@ -39,6 +39,11 @@ final class S3Upload extends ObjectUpload {
 
   private static final int MAX_PART_COUNT = 10_000;
 
+  /** The parts after the first 50 GB are larger, and are sent one at a time. */
+  private static final int SMALL_PART_COUNT = 8_000;
+
+  private static final int LARGE_PART_BYTES = 16 * PART_BYTES;
+
   /** The parts that may be in flight while another is being written. */
   private static final int MAX_PENDING_PART_COUNT =
       Math.clamp(MemoryBudget.getProcessBudget().getMaxFileBufferBytes() / PART_BYTES / 4, 0, 2);
@@ -49,6 +54,7 @@ final class S3Upload extends ObjectUpload {
   private final S3Writes writes;
   private final S3Location location;
   private final Runnable conditionProbe;
+  private final int smallPartCount;
   private final List<byte[]> blocks = new ArrayList<>();
   private final List<CompletedPart> parts = new ArrayList<>();
   private final Deque<PendingPart> pendingParts = new ArrayDeque<>();
@@ -60,6 +66,16 @@ final class S3Upload extends ObjectUpload {
 
   /** {@code conditionProbe} throws if the server ignores If-None-Match. */
   S3Upload(S3Client client, S3Writes writes, S3Location location, Runnable conditionProbe) {
+    this(client, writes, location, conditionProbe, SMALL_PART_COUNT);
+  }
+
+  S3Upload(
+      S3Client client,
+      S3Writes writes,
+      S3Location location,
+      Runnable conditionProbe,
+      int smallPartCount) {
+    this.smallPartCount = smallPartCount;
     this.writes = writes;
     this.conditionProbe = conditionProbe;
     this.client = client;
@@ -69,7 +85,7 @@ final class S3Upload extends ObjectUpload {
   @Override
   public void write(byte[] bytes, int offset, int length) {
     for (int copiedCount = 0; copiedCount < length; ) {
-      if (bufferedByteCount == PART_BYTES) {
+      if (bufferedByteCount == (hasLargeParts() ? LARGE_PART_BYTES : PART_BYTES)) {
         uploadPart();
       }
       int blockIndex = bufferedByteCount / BLOCK_BYTES;
@@ -190,12 +206,19 @@ final class S3Upload extends ObjectUpload {
       throw new KeelsonException(
           ErrorCode.LIMIT_EXCEEDED,
           "Cannot write %s: it exceeds %d bytes"
-              .formatted(location.getUri(), (long) MAX_PART_COUNT * PART_BYTES));
+              .formatted(
+                  location.getUri(),
+                  (long) SMALL_PART_COUNT * PART_BYTES
+                      + (long) (MAX_PART_COUNT - SMALL_PART_COUNT) * LARGE_PART_BYTES));
     }
     pendingParts.add(location.executeRequest("write", () -> startPart(partNumber)));
     blocks.clear();
     bufferedByteCount = 0;
-    awaitParts(MAX_PENDING_PART_COUNT);
+    awaitParts(hasLargeParts() ? 0 : MAX_PENDING_PART_COUNT);
+  }
+
+  private boolean hasLargeParts() {
+    return parts.size() + pendingParts.size() >= smallPartCount;
   }
 
   /** A failed part stays pending, so that the upload can never be completed without it. */

@@ -1,11 +1,13 @@
 package dev.keelson.storage;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keelson.columnar.ErrorCode;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
@@ -439,6 +442,68 @@ class S3ServerFaultsTest extends FakeS3Fixture {
     assertThat(uris)
         .succeedsWithin(Duration.ofSeconds(25))
         .isEqualTo(List.of("s3://bucket/table/a", "s3://bucket/table/b"));
+  }
+
+  @Test
+  void waitsForASlowPageInsteadOfRepeatingALongListing() throws IOException {
+    AtomicInteger firstPageCount = new AtomicInteger();
+    startServer(
+        exchange -> {
+          boolean isFirst = !exchange.getRequestURI().getQuery().contains("continuation-token");
+          if (isFirst && !exchange.getRequestHeaders().containsKey("Keelson-Hedge")) {
+            firstPageCount.incrementAndGet();
+          }
+          new CompletableFuture<Boolean>()
+              .completeOnTimeout(true, isFirst ? 7_000 : 2_500, MILLISECONDS)
+              .join();
+          sendResponse(
+              exchange,
+              200,
+              "<ListBucketResult><Contents><Key>table/%s</Key><Size>1</Size><ETag>tag</ETag></Contents>%s</ListBucketResult>"
+                  .formatted(
+                      isFirst ? "a" : "b",
+                      isFirst ? "<NextContinuationToken>1</NextContinuationToken>" : ""));
+        });
+
+    assertThat(store.listObjects("s3://bucket/table")).hasSize(2);
+    assertThat(firstPageCount).hasValue(1);
+  }
+
+  @Test
+  void sendsLargerPartsOfALargeObject() throws IOException {
+    Map<String, Long> partLengths = new ConcurrentSkipListMap<>();
+    startServer(
+        exchange -> {
+          if (exchange.getRequestMethod().equals("PUT")) {
+            partLengths.put(
+                exchange.getRequestURI().getQuery(),
+                Long.valueOf(
+                    exchange.getRequestHeaders().getFirst("x-amz-decoded-content-length")));
+            exchange.getRequestBody().transferTo(OutputStream.nullOutputStream());
+            exchange.getResponseHeaders().add("ETag", "tag");
+            sendResponse(exchange, 200, "");
+          } else {
+            sendResponse(exchange, 200, "<Result><UploadId>7</UploadId><ETag>tag</ETag></Result>");
+          }
+        });
+
+    try (S3Client client =
+            S3Clients.createClient(
+                environment, new S3CredentialMonitor(), S3Clients.THROTTLING_TIMEOUT);
+        ObjectUpload upload =
+            new S3Upload(
+                client,
+                new S3Writes(client, S3Clients::getWriteTimeout),
+                S3Location.parseUri("s3://bucket/large"),
+                () -> {},
+                2)) {
+      for (int count = 0; count < 110; count++) {
+        upload.write(new byte[1 << 20], 0, 1 << 20);
+      }
+      upload.complete();
+    }
+
+    assertThat(partLengths.values()).containsExactly(6L << 20, 6L << 20, 96L << 20, 2L << 20);
   }
 
   @ParameterizedTest

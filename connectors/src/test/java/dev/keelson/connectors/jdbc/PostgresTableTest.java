@@ -423,6 +423,35 @@ class PostgresTableTest {
   }
 
   @Test
+  void readsForLongerThanTheStatementTimeoutOfTheRole() throws SQLException {
+    postgres.execute("CREATE VIEW target AS SELECT CAST(7 AS bigint) AS id FROM pg_sleep(3)");
+    postgres.execute("ALTER ROLE CURRENT_USER SET statement_timeout = '2s'");
+
+    assertThat(tables.readRows(defineTable(List.of(new Field("id", DataType.BIGINT)))))
+        .containsExactly(List.of(7L));
+  }
+
+  @Test
+  void reportsTheRefusalOfAnAcceptedLoginAsAnOutage() throws SQLException {
+    postgres.execute(
+        "CREATE TABLE target (id bigint); CREATE ROLE locked LOGIN PASSWORD 'first'; GRANT USAGE ON SCHEMA public TO locked; GRANT SELECT ON target TO locked");
+    TableDefinition.Builder table =
+        defineTable(List.of(new Field("id", DataType.BIGINT))).toBuilder()
+            .putOptions("username", "locked")
+            .putOptions("password", "first");
+    assertThat(tables.readRows(table.build())).isEmpty();
+
+    postgres.execute("ALTER ROLE locked NOLOGIN");
+
+    assertFailure(
+        ErrorCode.SERVICE_UNAVAILABLE, () -> tables.readRows(table.build()), "no longer accepts");
+    assertFailure(
+        ErrorCode.ACCESS_DENIED,
+        () -> tables.readRows(table.putOptions("password", "second").build()),
+        "locked");
+  }
+
+  @Test
   void readsAndWritesThroughTransactionPooler() throws Exception {
     try (PgBouncerServer pooler = PgBouncerServer.start(postgres.getServer())) {
       TableDefinition direct = defineTable(COLUMNS, "id");

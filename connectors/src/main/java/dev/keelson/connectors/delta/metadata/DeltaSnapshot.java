@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.keelson.columnar.MemoryReservation;
 import dev.keelson.connectors.file.metadata.PartitionPaths;
 import dev.keelson.connectors.table.metadata.FingerprintMap;
+import dev.keelson.storage.ObjectUris;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -167,9 +168,8 @@ public final class DeltaSnapshot {
       return schemeAndAuthority + PartitionPaths.decodePath(path);
     }
     if (isAbsolutePath(path)) {
-      return PartitionPaths.decodePath(path)
-          .replaceFirst("^file:/+", "file:///")
-          .replaceFirst("^s3[an]:", "s3:");
+      return ObjectUris.replaceHadoopScheme(PartitionPaths.decodePath(path))
+          .replaceFirst("^file:/+", "file:///");
     }
     return tableUri + "/" + PartitionPaths.decodePath(path);
   }

@@ -2,11 +2,15 @@ package dev.keelson.connectors.jdbc.metadata;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
+import dev.keelson.spi.AcceptedLogins;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Properties;
 import java.util.concurrent.CompletableFuture;
@@ -14,6 +18,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.postgresql.Driver;
 import org.postgresql.PGProperty;
+import org.postgresql.util.PSQLState;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,6 +28,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class ConnectionPool {
   private static final Logger LOGGER = LoggerFactory.getLogger(ConnectionPool.class);
+  private static final String REFUSED_LOGIN_CLASS = "28";
   private static final int MAX_IDLE_COUNT = 4;
   private static final int VALIDATION_TIMEOUT_MILLIS = 1000;
 
@@ -105,12 +111,21 @@ public final class ConnectionPool {
   /** A connection is reused only with the same URL and credentials. */
   record Login(String url, Properties properties, boolean isUsernameSecret) {
     Connection openConnection() throws SQLException {
+      Map<String, String> settings = new HashMap<>(Maps.fromProperties(properties));
+      settings.put("url", url);
       Connection connection;
       try {
         connection = requireNonNull(new Driver().connect(url, properties));
       } catch (SQLException e) {
-        throw isUsernameSecret ? redactUsername(e) : e;
+        SQLException failure = isUsernameSecret ? redactUsername(e) : e;
+        throw String.valueOf(e.getSQLState()).startsWith(REFUSED_LOGIN_CLASS)
+                && AcceptedLogins.containsLogin(settings)
+            ? new SQLException(
+                "the server no longer accepts this login: " + failure.getMessage(),
+                PSQLState.CONNECTION_UNABLE_TO_CONNECT.getState())
+            : failure;
       }
+      AcceptedLogins.addLogin(settings);
       connection.setAutoCommit(false);
       return connection;
     }

@@ -11,9 +11,9 @@ import org.apache.kafka.clients.ClientUtils;
 import org.apache.kafka.clients.CommonClientConfigs;
 import org.apache.kafka.clients.Metadata;
 import org.apache.kafka.clients.NetworkClient;
-import org.apache.kafka.clients.NetworkClientUtils;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.config.AbstractConfig;
+import org.apache.kafka.common.errors.AuthenticationException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.internals.ClusterResourceListeners;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -34,10 +34,12 @@ public final class BrokerClient implements AutoCloseable {
   private final MonotonicTime time = new MonotonicTime();
 
   private final ApiVersions apiVersions = new ApiVersions();
+  private final KafkaTable table;
   private final Metadata metadata;
   private final NetworkClient client;
   private final MetadataFallback fallback;
   private long metadataRequestCount;
+  private boolean hasLoggedIn;
 
   public BrokerClient(KafkaTable table, AbstractConfig configuration) {
     this(table, configuration, ResponseAllocator.HEAP);
@@ -53,6 +55,7 @@ public final class BrokerClient implements AutoCloseable {
       List<String> topics,
       AbstractConfig configuration,
       ResponseAllocator allocator) {
+    this.table = table;
     LogContext logContext = new LogContext("[Topic " + table.getTopic() + "] ");
     metadata =
         new Metadata(
@@ -111,7 +114,9 @@ public final class BrokerClient implements AutoCloseable {
 
   /** Returns whether a request can be sent now, and otherwise starts to connect. */
   public boolean prepareConnection(Node broker) {
-    NetworkClientUtils.maybeThrowAuthFailure(client, broker);
+    if (client.authenticationException(broker) instanceof AuthenticationException refusal) {
+      table.tolerateRefusedLogin(refusal);
+    }
     return client.ready(broker, time.milliseconds());
   }
 
@@ -173,7 +178,15 @@ public final class BrokerClient implements AutoCloseable {
   public void pollNetwork(long timeoutMillis) {
     fallback.sendRequests();
     client.poll(timeoutMillis, time.milliseconds());
-    metadata.maybeThrowAnyException();
+    if (!hasLoggedIn && metadata.fetch().clusterResource().clusterId() != null) {
+      hasLoggedIn = true;
+      table.recordAcceptedLogin();
+    }
+    try {
+      metadata.maybeThrowAnyException();
+    } catch (AuthenticationException e) {
+      table.tolerateRefusedLogin(e);
+    }
   }
 
   @Override

@@ -12,6 +12,7 @@ import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.kafka.metadata.LeaderMonitor.DiscoveredTopic;
 import dev.keelson.connectors.kafka.network.KafkaClients;
 import dev.keelson.connectors.kafka.network.MonitoredProducer;
+import dev.keelson.spi.AcceptedLogins;
 import dev.keelson.spi.TableOptions;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -40,6 +41,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.config.ConfigException;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.config.SaslConfigs;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.AuthenticationException;
 import org.apache.kafka.common.errors.AuthorizationException;
@@ -51,6 +53,7 @@ import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.UnknownMemberIdException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.errors.UnsupportedVersionException;
+import org.apache.kafka.common.security.oauthbearer.ClientJwtValidator;
 import org.apache.kafka.common.serialization.ByteBufferDeserializer;
 import org.apache.kafka.common.utils.Utils;
 
@@ -128,6 +131,24 @@ public final class KafkaTable {
   /** Returns a suffix for a timeout's message, which is empty unless a response was refused. */
   public String getRefusedResponseNote() {
     return refusedResponseNote;
+  }
+
+  void recordAcceptedLogin() {
+    AcceptedLogins.addLogin(getLoginSettings());
+  }
+
+  /** Throws {@code refusal} unless the brokers have accepted the same login before. */
+  void tolerateRefusedLogin(AuthenticationException refusal) {
+    if (!AcceptedLogins.containsLogin(getLoginSettings())) {
+      throw refusal;
+    }
+    refusedResponseNote =
+        " (a broker has refused the login: %s)"
+            .formatted(redactVariables(String.valueOf(refusal.getMessage())));
+  }
+
+  private Map<String, String> getLoginSettings() {
+    return Maps.filterKeys(properties, key -> key.matches("(bootstrap|security|sasl|ssl)\\..*"));
   }
 
   public Admin createAdmin() {
@@ -379,7 +400,7 @@ public final class KafkaTable {
     Throwable cause = Throwables.getRootCause(failure);
     ErrorCode code =
         Throwables.getCausalChain(failure).stream()
-            .map(KafkaTable::classifyFailure)
+            .map(this::classifyFailure)
             .flatMap(Optional::stream)
             .findFirst()
             .orElse(ErrorCode.SERVICE_UNAVAILABLE);
@@ -419,10 +440,12 @@ public final class KafkaTable {
         .formatted(topic, properties.get(ConsumerConfig.BOOTSTRAP_SERVERS_CONFIG));
   }
 
-  private static Optional<ErrorCode> classifyFailure(Throwable failure) {
+  private Optional<ErrorCode> classifyFailure(Throwable failure) {
     return Optional.ofNullable(
         switch (failure) {
           case InterruptedException _, InterruptException _ -> ErrorCode.CANCELLED;
+          case AuthenticationException _ when AcceptedLogins.containsLogin(getLoginSettings()) ->
+              ErrorCode.SERVICE_UNAVAILABLE;
           case AuthenticationException _, AuthorizationException _ -> ErrorCode.ACCESS_DENIED;
           // Its cause is the last retriable error, such as a topic that a restarted broker lacked.
           case TimeoutException _ -> ErrorCode.SERVICE_UNAVAILABLE;
@@ -451,6 +474,8 @@ public final class KafkaTable {
       Map<String, Object> configuration, Set<String> knownKeys) {
     configuration.put(ConsumerConfig.ENABLE_METRICS_PUSH_CONFIG, false);
     configuration.put(ConsumerConfig.METRIC_REPORTER_CLASSES_CONFIG, "");
+    // The default validator needs jose4j, which only brokers have.
+    configuration.put(SaslConfigs.SASL_OAUTHBEARER_JWT_VALIDATOR_CLASS, ClientJwtValidator.class);
     configuration.putAll(Maps.filterKeys(properties, knownKeys::contains));
     return configuration;
   }
