@@ -76,7 +76,7 @@ public final class ClientSession implements AutoCloseable {
               .toList();
       temporaryCluster =
           new TemporaryCluster(
-              createTemporarySettings().withAllowedVariableNames(temporaryVariableNames),
+              ClusterSettings.createWithOneWorker(1).withAllowedVariableNames(temporaryVariableNames),
               LocalCluster.LaunchOptions.ATTACHED);
       client = temporaryCluster.getCluster().createClient(KeelsonClient.DEFAULT_RETRY_TIMEOUT);
     }
@@ -247,19 +247,6 @@ public final class ClientSession implements AutoCloseable {
     if (!isSuccessful(job)) {
       throw CommandException.createFailure(JobReport.formatOutcome(job));
     }
-  }
-
-  /**
-   * One worker with all cores and a quarter of the machine's memory starts fastest and shuffles
-   * least.
-   */
-  private static ClusterSettings createTemporarySettings() {
-    long machineBytes =
-        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
-    return ClusterSettings.create(1, 1)
-        .withWorkerSize(
-            ClusterSettings.computeDefaultSlotCount(1),
-            new MemorySize(Math.clamp(machineBytes / 4, 512L << 20, 30L << 30)));
   }
 
   @Override

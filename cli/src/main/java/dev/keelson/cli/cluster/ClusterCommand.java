@@ -53,7 +53,7 @@ public final class ClusterCommand {
     @Option(
         names = "--workers",
         paramLabel = "N",
-        description = "The number of workers (default: 4).")
+        description = "The number of workers (default: 4 with --racks, --slots or --memory, and otherwise one with all cores and a quarter of the memory).")
     @Nullable Integer workerCount;
 
     @Option(
@@ -103,6 +103,13 @@ public final class ClusterCommand {
         description = "A setting of docs/configuration.md.")
     @Nullable Map<String, String> options;
 
+    /** A size or a rack count without {@code --workers} describes each of four workers. */
+    ClusterSettings createDefaultSettings() {
+      return workerCount == null && slotCount == null && workerMemory == null && rackCount == null
+          ? ClusterSettings.createWithOneWorker(3)
+          : ClusterSettings.create(3, 4);
+    }
+
     ClusterSettings applyTo(ClusterSettings base) {
       int defaultSlotCount =
           workerCount == null || workerCount == base.workerCount()
@@ -151,7 +158,7 @@ public final class ClusterCommand {
         options.applyTo(
             existingCluster
                 .map(cluster -> cluster.getDefinition().settings())
-                .orElseGet(() -> ClusterSettings.create(3, 4)));
+                .orElseGet(options::createDefaultSettings));
     // Only the variables that an earlier command allowed can be missing unnoticed.
     if (options.allowedVariableNames == null
         && existingCluster.filter(LocalCluster::isAnyNodeStopped).isPresent()) {

@@ -1,7 +1,9 @@
 package dev.keelson.cli.cluster;
 
+import com.sun.management.OperatingSystemMXBean;
 import dev.keelson.cli.node.JvmOptions;
 import dev.keelson.cli.node.MemorySize;
+import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +56,19 @@ public record ClusterSettings(
         false,
         List.of(),
         Map.of());
+  }
+
+  /**
+   * Returns settings with one worker that has all cores and a quarter of the machine's memory. It
+   * starts faster than several, compiles its code once, and shares its join tables and caches.
+   */
+  public static ClusterSettings createWithOneWorker(int masterCount) {
+    long machineBytes =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    return create(masterCount, 1)
+        .withWorkerSize(
+            computeDefaultSlotCount(1),
+            new MemorySize(Math.clamp(machineBytes / 4, 512L << 20, 30L << 30)));
   }
 
   public static int computeDefaultSlotCount(int workerCount) {
