@@ -44,6 +44,7 @@ final class PartialAggregationPolicy {
 
   private static final double MAX_UNCACHED_GROUPS_PER_ROW = 0.65;
   private static final int SMALL_TABLE_GROUP_COUNT = 3 << 12;
+  private static final int RUN_SAMPLE_ROW_COUNT = 128;
   private static final int RETRY_FACTOR = 16;
 
   /** The smallest table whose ratio at the end of a task decides for the next task. */
@@ -55,6 +56,7 @@ final class PartialAggregationPolicy {
       int failedSampleCount,
       boolean mayHaveCycles,
       boolean hasDistantRepeats,
+      boolean hasRuns,
       boolean allowsPackedSums,
       TableSize onlyTable) {}
 
@@ -79,6 +81,7 @@ final class PartialAggregationPolicy {
   /** Whether rows have returned to a group of the table that a small table would have emitted. */
   private boolean hasDistantRepeats;
 
+  private boolean hasRuns;
   private boolean allowsPackedSums = true;
 
   PartialAggregationPolicy(AggregateNode node, MemoryReservation reservation) {
@@ -90,6 +93,7 @@ final class PartialAggregationPolicy {
       failedSampleCount = outcome.failedSampleCount();
       mayHaveCycles = outcome.mayHaveCycles();
       hasDistantRepeats = outcome.hasDistantRepeats();
+      hasRuns = outcome.hasRuns();
       allowsPackedSums = outcome.allowsPackedSums();
       if (outcome.onlyTable().groupCount() >= RowBatch.TARGET_ROW_COUNT
           && reservation.tryResize(outcome.onlyTable().byteCount())) {
@@ -116,11 +120,13 @@ final class PartialAggregationPolicy {
             failedSampleCount,
             mayHaveCycles,
             hasDistantRepeats,
+            hasRuns,
             allowsPackedSums,
             onlyTable));
   }
 
   void observeGroups(int[] groupIndexes, int rowCount, int groupCount) {
+    hasRuns = hasRuns(groupIndexes, Math.min(rowCount, RUN_SAMPLE_ROW_COUNT));
     int minRecentGroup = groupCount - SMALL_TABLE_GROUP_COUNT;
     if (minRecentGroup <= 0 || hasDistantRepeats) {
       hasDistantRepeats = minRecentGroup > 0;
@@ -133,12 +139,21 @@ final class PartialAggregationPolicy {
     hasDistantRepeats = signs < 0;
   }
 
+  private static boolean hasRuns(int[] groupIndexes, int rowCount) {
+    int repeatCount = 0;
+    for (int row = 1; row < rowCount; row++) {
+      repeatCount += groupIndexes[row] == groupIndexes[row - 1] ? 1 : 0;
+    }
+    return 2 * repeatCount > rowCount;
+  }
+
   /**
    * Returns whether the next table should be a {@link PackedSumAggregation}. That cannot observe
-   * the distance between repeated keys, so an earlier table must have shown that it is large.
+   * the distance between repeated keys, so an earlier table must have shown that it is large. It
+   * also looks up each row of a run of equal keys, and not only the first.
    */
   boolean prefersPackedSums() {
-    return allowsPackedSums && mode == Mode.LARGE_TABLE && hasDistantRepeats;
+    return allowsPackedSums && mode == Mode.LARGE_TABLE && hasDistantRepeats && !hasRuns;
   }
 
   /** Records that the stage's calls or values do not suit a {@link PackedSumAggregation}. */

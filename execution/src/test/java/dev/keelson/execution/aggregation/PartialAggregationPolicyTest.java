@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.columnar.FixedReservation;
 import dev.keelson.protocol.plan.AggregateNode;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -36,6 +37,19 @@ class PartialAggregationPolicyTest {
 
     assertThat(policy.shouldEmitTable(280_000, 70_000, 1 << 20, false)).isEqualTo(usesSmallTables);
     assertThat(policy.usesSmallTables()).isEqualTo(usesSmallTables);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, true", "4, false"})
+  void nextTaskPacksSumsOfScatteredKeysOnly(int runLength, boolean prefersPackedSums) {
+    PartialAggregationPolicy policy = new PartialAggregationPolicy(node, new FixedReservation());
+    assertThat(policy.prefersPackedSums()).isFalse();
+
+    policy.observeGroups(IntStream.range(0, 200).map(row -> row / runLength).toArray(), 200, 70_000);
+    policy.finishTask(280_000, 70_000, 1 << 20);
+
+    assertThat(new PartialAggregationPolicy(node, new FixedReservation()).prefersPackedSums())
+        .isEqualTo(prefersPackedSums);
   }
 
   @Test
