@@ -10,6 +10,8 @@ import java.util.Arrays;
  */
 public final class RowHasher {
   private static final long SEED = 0x9E3779B97F4A7C15L;
+  private static final long FIRST_FOLD_SEED = 0xD6E8FEB86659FD93L;
+  private static final long SECOND_FOLD_SEED = 0xE7037ED1A0B428DBL;
 
   private RowHasher() {}
 
@@ -22,6 +24,19 @@ public final class RowHasher {
 
   /** Stores the hash of the columns {@code keyColumnIndexes} of row r in {@code hashes[r]}. */
   public static void hashRows(RowBatch batch, int[] keyColumnIndexes, long[] hashes) {
+    hashRows(batch, keyColumnIndexes, false, hashes);
+  }
+
+  /**
+   * Like {@link #hashRows(RowBatch, int[], long[])}, and faster for long strings. The hashes must
+   * not leave the operator, because they are not those of exchanges and stored state.
+   */
+  public static void hashRowsLocally(RowBatch batch, int[] keyColumnIndexes, long[] hashes) {
+    hashRows(batch, keyColumnIndexes, true, hashes);
+  }
+
+  private static void hashRows(
+      RowBatch batch, int[] keyColumnIndexes, boolean foldsBytes, long[] hashes) {
     if (keyColumnIndexes.length == 1
         && batch.getColumn(keyColumnIndexes[0]) instanceof LongColumn key) {
       hashLongs(key.getValues(), batch.getRowCount(), hashes);
@@ -29,7 +44,11 @@ public final class RowHasher {
     }
     Arrays.fill(hashes, 0, batch.getRowCount(), SEED);
     for (int columnIndex : keyColumnIndexes) {
-      combineColumn(batch.getColumn(columnIndex), hashes);
+      if (batch.getColumn(columnIndex) instanceof BytesColumn strings) {
+        combineBytes(strings, foldsBytes, hashes);
+      } else {
+        combineColumn(batch.getColumn(columnIndex), hashes);
+      }
     }
   }
 
@@ -54,6 +73,34 @@ public final class RowHasher {
     return combine(hash, LittleEndian.getPaddedLong(data, position, end));
   }
 
+  /**
+   * Returns a hash of {@code source[start..end)} that mixes 16 bytes per multiplication. It is
+   * unrelated to {@link #hashBytes} and may change, so it must not leave an operator.
+   */
+  public static long foldBytes(byte[] source, int start, int end) {
+    long hash = FIRST_FOLD_SEED * (end - start + 1);
+    if (end - start <= ShortBytes.MAX_LENGTH) {
+      return mixWords(
+              ShortBytes.getFirstWord(source, start, end),
+              ShortBytes.getSecondWord(source, start, end),
+              hash)
+          * FIRST_FOLD_SEED;
+    }
+    int position = start;
+    for (; end - position > 2 * Long.BYTES; position += 2 * Long.BYTES) {
+      long first = LittleEndian.getLong(source, position);
+      hash = mixWords(first, LittleEndian.getLong(source, position + Long.BYTES), hash);
+    }
+    long first = LittleEndian.getLong(source, Math.min(position, end - Long.BYTES));
+    return mixWords(first, LittleEndian.getLong(source, end - Long.BYTES), hash) * FIRST_FOLD_SEED;
+  }
+
+  private static long mixWords(long first, long second, long hash) {
+    long left = first ^ SECOND_FOLD_SEED;
+    long right = second ^ hash;
+    return (left * right) ^ Math.multiplyHigh(left, right) ^ right;
+  }
+
   /** Adds one key value to {@code hash}, using the SplitMix64 finalizer. */
   public static long combine(long hash, long value) {
     long mixed = hash + value;
@@ -76,7 +123,7 @@ public final class RowHasher {
         combineLongs(decimals.getHighWords(), rowCount, hashes);
         combineLongs(decimals.getLowWords(), rowCount, hashes);
       }
-      case BytesColumn strings -> combineBytes(strings, hashes);
+      case BytesColumn strings -> combineBytes(strings, false, hashes);
     }
   }
 
@@ -92,7 +139,11 @@ public final class RowHasher {
     }
   }
 
-  private static void combineBytes(BytesColumn column, long[] hashes) {
+  private static long hashValue(byte[] data, int start, int end, boolean foldsBytes) {
+    return foldsBytes ? foldBytes(data, start, end) : hashBytes(data, start, end);
+  }
+
+  private static void combineBytes(BytesColumn column, boolean foldsBytes, long[] hashes) {
     int rowCount = column.getRowCount();
     byte[] data = column.getData();
     int[] entryIndexes = column.getEntryIndexes();
@@ -100,14 +151,15 @@ public final class RowHasher {
       column.prefetchValues();
       for (int row = 0; row < rowCount; row++) {
         hashes[row] =
-            combine(hashes[row], hashBytes(data, column.getStart(row), column.getEnd(row)));
+            combine(
+                hashes[row], hashValue(data, column.getStart(row), column.getEnd(row), foldsBytes));
       }
       return;
     }
     int[] offsets = column.getOffsets();
     long[] entryHashes = new long[column.getEntryCount()];
     for (int entry = 0; entry < entryHashes.length; entry++) {
-      entryHashes[entry] = hashBytes(data, offsets[entry], offsets[entry + 1]);
+      entryHashes[entry] = hashValue(data, offsets[entry], offsets[entry + 1], foldsBytes);
     }
     for (int row = 0; row < rowCount; row++) {
       hashes[row] = combine(hashes[row], entryHashes[entryIndexes[row]]);

@@ -2,7 +2,6 @@ package dev.keelson.cli.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.sun.management.OperatingSystemMXBean;
 import dev.keelson.api.client.ClientException;
 import dev.keelson.api.client.JobState;
 import dev.keelson.api.client.JobStatus;
@@ -12,7 +11,6 @@ import dev.keelson.cli.cluster.ClusterSettings;
 import dev.keelson.cli.cluster.LocalCluster;
 import dev.keelson.cli.cluster.TemporaryCluster;
 import dev.keelson.cli.error.CommandException;
-import dev.keelson.cli.node.MemorySize;
 import dev.keelson.cli.output.JobReport;
 import dev.keelson.cli.output.OutputFormat;
 import dev.keelson.cli.output.ProgressLine;
@@ -25,7 +23,6 @@ import dev.keelson.spi.option.CommonOptions;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PrintWriter;
-import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
@@ -76,7 +73,8 @@ public final class ClientSession implements AutoCloseable {
               .toList();
       temporaryCluster =
           new TemporaryCluster(
-              ClusterSettings.createWithOneWorker(1).withAllowedVariableNames(temporaryVariableNames),
+              ClusterSettings.createWithOneWorker(1)
+                  .withAllowedVariableNames(temporaryVariableNames),
               LocalCluster.LaunchOptions.ATTACHED);
       client = temporaryCluster.getCluster().createClient(KeelsonClient.DEFAULT_RETRY_TIMEOUT);
     }

@@ -53,7 +53,8 @@ public final class ClusterCommand {
     @Option(
         names = "--workers",
         paramLabel = "N",
-        description = "The number of workers (default: 4 with --racks, --slots or --memory, and otherwise one with all cores and a quarter of the memory).")
+        description =
+            "The number of workers (default: 4 with --racks, --slots or --memory, and otherwise one with all cores and a quarter of the memory).")
     @Nullable Integer workerCount;
 
     @Option(

@@ -6,9 +6,7 @@ import dev.keelson.columnar.LittleEndian;
 /** Checks the invariant that a VARCHAR holds well-formed UTF-8. */
 public final class Utf8Validator {
   private static final long HIGH_BITS = 0x8080808080808080L;
-
-  /** By the number of continuation bytes, the least code point that needs them. */
-  private static final int[] MIN_CODE_POINTS = {0, 0x80, 0x800, 0x10000};
+  private static final long LOW_BITS = 0x0101010101010101L;
 
   private Utf8Validator() {}
 
@@ -34,36 +32,71 @@ public final class Utf8Validator {
     if (isAscii(column.getData(), offsets[0], offsets[column.getEntryCount()])) {
       return true;
     }
-    for (int entry = 0; entry < column.getEntryCount(); entry++) {
-      if (!isWellFormed(column.getData(), offsets[entry], offsets[entry + 1])) {
-        return false;
-      }
-    }
-    return true;
+    return hasValidSequences(column.getData(), offsets[0], offsets[column.getEntryCount()])
+        && startAtCodePoints(column.getData(), offsets, column.getEntryCount());
   }
 
-  private static boolean hasValidSequences(byte[] bytes, int start, int end) {
-    for (int offset = start; offset < end; ) {
-      int first = bytes[offset++];
-      if (first < 0) {
-        int continuationCount = Integer.numberOfLeadingZeros(~first << 24) - 1;
-        if (continuationCount < 1 || continuationCount > 3 || continuationCount > end - offset) {
-          return false;
-        }
-        int codePoint = first & (0x3F >> continuationCount);
-        for (int index = 0; index < continuationCount; index++) {
-          if ((bytes[offset] & 0xC0) != 0x80) {
-            return false;
-          }
-          codePoint = codePoint << 6 | (bytes[offset++] & 0x3F);
-        }
-        if (codePoint < MIN_CODE_POINTS[continuationCount]
-            || codePoint > Character.MAX_CODE_POINT
-            || (codePoint >= Character.MIN_SURROGATE && codePoint <= Character.MAX_SURROGATE)) {
-          return false;
-        }
-      }
+  /** Returns whether no entry starts with a continuation byte. */
+  private static boolean startAtCodePoints(byte[] bytes, int[] offsets, int entryCount) {
+    int end = offsets[entryCount];
+    int signs = 0;
+    for (int entry = 0; entry < entryCount && offsets[entry] < end; entry++) {
+      signs |= bytes[offsets[entry]] - (byte) 0xC0;
     }
-    return true;
+    return signs >= 0;
+  }
+
+  /** Checks eight bytes at a time. Each mask has the high bit of the bytes that it describes. */
+  private static boolean hasValidSequences(byte[] bytes, int start, int end) {
+    long errors = 0;
+    // The continuation bytes that the previous word requires of this one.
+    long carry = 0;
+    for (int offset = start; offset < end; offset += Long.BYTES) {
+      long word = loadWord(bytes, offset, end);
+      // The first bytes of sequences of at least two, three and four bytes.
+      long leads = word & (word << 1) & HIGH_BITS;
+      long threeByteLeads = leads & (word << 2);
+      long expectedContinuations = carry | (leads << 8);
+      carry = leads >>> 56;
+      if (threeByteLeads != 0) {
+        long fourByteLeads = threeByteLeads & (word << 3);
+        expectedContinuations |= (threeByteLeads << 16) | (fourByteLeads << 24);
+        carry |= (threeByteLeads >>> 48) | (fourByteLeads >>> 40);
+        errors |=
+            findExcludedCodePoints(
+                word, loadWord(bytes, offset + 1, end), threeByteLeads, fourByteLeads);
+      }
+      errors |= (word & HIGH_BITS) ^ leads ^ expectedContinuations;
+      // 0xC0 and 0xC1 start overlong sequences.
+      errors |= (leads ^ threeByteLeads) & matchZeros(word & (0x1E * LOW_BITS));
+    }
+    return (errors | carry) == 0;
+  }
+
+  private static long loadWord(byte[] bytes, int offset, int end) {
+    return end - offset >= Long.BYTES
+        ? LittleEndian.getLong(bytes, offset)
+        : LittleEndian.getPaddedLong(bytes, offset, end);
+  }
+
+  /** Matches the leads of overlong sequences, of surrogates and of code points above U+10FFFF. */
+  private static long findExcludedCodePoints(
+      long word, long nextBytes, long threeByteLeads, long fourByteLeads) {
+    long lowNibbles = word & (0x0F * LOW_BITS);
+    long isNextAtLeastA0 = nextBytes << 2;
+    long isNextAtLeast90 = isNextAtLeastA0 | (nextBytes << 3);
+    long threeByteErrors =
+        (matchZeros(lowNibbles) & ~isNextAtLeastA0)
+            | (matchZeros(lowNibbles ^ (0x0D * LOW_BITS)) & isNextAtLeastA0);
+    long fourByteErrors =
+        (matchZeros(lowNibbles) & ~isNextAtLeast90)
+            | (matchZeros(lowNibbles ^ (0x04 * LOW_BITS)) & isNextAtLeast90)
+            | (lowNibbles + (0x80 - 5) * LOW_BITS);
+    return ((threeByteLeads ^ fourByteLeads) & threeByteErrors) | (fourByteLeads & fourByteErrors);
+  }
+
+  /** Sets the high bit of each zero byte, and clears that of the others. No byte exceeds 0x7F. */
+  private static long matchZeros(long word) {
+    return ~(word + ~HIGH_BITS);
   }
 }

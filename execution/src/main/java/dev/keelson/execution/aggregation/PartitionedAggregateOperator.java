@@ -174,7 +174,7 @@ final class PartitionedAggregateOperator implements Operator {
   /** Also sets {@link #hashes} for the bucket keys. */
   private void countGroups(RowBatch batch) {
     hashes = ArrayGrowth.ensureLength(hashes, batch.getRowCount());
-    RowHasher.hashRows(batch, keyColumns, hashes);
+    RowHasher.hashRowsLocally(batch, keyColumns, hashes);
     groupCounter.addHashes(hashes, batch.getRowCount());
     if (bucketKeys.size() < keyColumns.length) {
       hashKeys(batch, bucketKeys);
@@ -182,7 +182,7 @@ final class PartitionedAggregateOperator implements Operator {
   }
 
   private long[] hashKeys(RowBatch batch, List<Integer> keys) {
-    RowHasher.hashRows(batch.selectColumns(keyColumns), ColumnIndexes.toArray(keys), hashes);
+    RowHasher.hashRowsLocally(batch.selectColumns(keyColumns), ColumnIndexes.toArray(keys), hashes);
     return hashes;
   }
 

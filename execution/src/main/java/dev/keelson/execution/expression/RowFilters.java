@@ -1,6 +1,7 @@
 package dev.keelson.execution.expression;
 
 import dev.keelson.execution.OperatorContext;
+import dev.keelson.execution.expression.function.text.PatternFunctions;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.spi.function.BuiltInScalar;
 import dev.keelson.spi.read.RowFilter;
@@ -42,7 +43,10 @@ public final class RowFilters {
   }
 
   public static boolean isInfallible(Expression expression) {
-    boolean isInfallible = !expression.hasCall() || BuiltInScalar.isInfallibleCall(expression);
+    boolean isInfallible =
+        !expression.hasCall()
+            || BuiltInScalar.isInfallibleCall(expression)
+            || PatternFunctions.isValidConstantLike(expression.getCall());
     for (Expression argument : expression.getCall().getArgumentsList()) {
       isInfallible &= isInfallible(argument);
     }

@@ -2,14 +2,13 @@ package dev.keelson.execution.hash;
 
 import dev.keelson.columnar.BytesColumn;
 import dev.keelson.columnar.LittleEndian;
+import dev.keelson.columnar.RowHasher;
 import dev.keelson.columnar.ShortBytes;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Assigns consecutive indexes to distinct byte strings. Index 0 is the empty string. */
 final class KeyDictionary {
-  private static final long FIRST_SEED = 0xd6e8feb86659fd93L;
-  private static final long SECOND_SEED = 0xe7037ed1a0b428dbL;
   private static final int CACHED_DATA_BYTES = 1 << 19;
   private static final int CACHE_LINE_BYTES = 64;
   private static final int MAX_PREFETCHED_BYTES = 6 * CACHE_LINE_BYTES;
@@ -60,7 +59,7 @@ final class KeyDictionary {
     int[] sourceOffsets = column.getOffsets();
     for (int index = 0; index < count; index++) {
       int entry = entryIndexes[index];
-      hashes[index] = hashValue(source, sourceOffsets[entry], sourceOffsets[entry + 1]);
+      hashes[index] = RowHasher.foldBytes(source, sourceOffsets[entry], sourceOffsets[entry + 1]);
     }
     probe.findFirstEntries(slots, count, valueIndexes);
     if (getValueBytes() > CACHED_DATA_BYTES) {
@@ -99,34 +98,6 @@ final class KeyDictionary {
       loadedWords[index] =
           data[Math.max(1, offsets[Math.max(0, valueIndexes[index]) + 1] - distance) - 1];
     }
-  }
-
-  /**
-   * Mixes 16 bytes per multiplication. It is unrelated to the hash that partitions exchanges, in
-   * some bits of which the rows of one task agree.
-   */
-  private static long hashValue(byte[] source, int start, int end) {
-    long hash = FIRST_SEED * (end - start + 1);
-    if (end - start <= ShortBytes.MAX_LENGTH) {
-      return mixWords(
-              ShortBytes.getFirstWord(source, start, end),
-              ShortBytes.getSecondWord(source, start, end),
-              hash)
-          * FIRST_SEED;
-    }
-    int position = start;
-    for (; end - position > 2 * Long.BYTES; position += 2 * Long.BYTES) {
-      long first = LittleEndian.getLong(source, position);
-      hash = mixWords(first, LittleEndian.getLong(source, position + Long.BYTES), hash);
-    }
-    long first = LittleEndian.getLong(source, Math.min(position, end - Long.BYTES));
-    return mixWords(first, LittleEndian.getLong(source, end - Long.BYTES), hash) * FIRST_SEED;
-  }
-
-  private static long mixWords(long first, long second, long hash) {
-    long left = first ^ SECOND_SEED;
-    long right = second ^ hash;
-    return (left * right) ^ Math.multiplyHigh(left, right) ^ right;
   }
 
   private int probeValue(long hash, byte[] source, int start, int end, boolean addsValue) {

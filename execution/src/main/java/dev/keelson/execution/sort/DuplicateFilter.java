@@ -58,7 +58,7 @@ final class DuplicateFilter {
   void addBatch(RowBatch batch) {
     int count = batch.getRowCount();
     long[] fullHashes = ArrayPool.LONGS.acquireArray(count);
-    RowHasher.hashRows(batch, keyColumns, fullHashes);
+    RowHasher.hashRowsLocally(batch, keyColumns, fullHashes);
     int[] hashes = ArrayPool.INTS.acquireArray(count);
     for (int row = 0; row < count; row++) {
       hashes[row] = (int) (fullHashes[row] >>> HASH_SHIFT);

@@ -105,7 +105,7 @@ public final class PartitionSorter implements BatchConsumer, AutoCloseable {
 
   private void addToBuckets(RowBatch batch) {
     hashes = ArrayGrowth.ensureLength(hashes, batch.getRowCount());
-    RowHasher.hashRows(batch, partitionColumns, hashes);
+    RowHasher.hashRowsLocally(batch, partitionColumns, hashes);
     buckets.addBatch(batch, hashes);
   }
 

@@ -19,6 +19,9 @@ public final class SortOperator implements Operator {
   /** The limit up to which the best rows are selected while the input arrives. */
   private static final int MAX_TOP_COUNT = 1 << 20;
 
+  /** Few rows may arrive after a selective filter, and the scan gains from an early threshold. */
+  private static final int MIN_DROPPED_ROW_COUNT = 16;
+
   private final List<DataType> types;
   private final SortOrder order;
   private final OperatorContext context;
@@ -58,8 +61,7 @@ public final class SortOperator implements Operator {
     }
     sorter.addBatch(candidates);
     bufferedRowCount += candidates.getRowCount();
-    if (topCount <= MAX_TOP_COUNT
-        && bufferedRowCount >= 2 * topCount + RowBatch.TARGET_ROW_COUNT / 2) {
+    if (topCount <= MAX_TOP_COUNT && bufferedRowCount >= 2 * topCount + MIN_DROPPED_ROW_COUNT) {
       retainTopRows();
     }
   }

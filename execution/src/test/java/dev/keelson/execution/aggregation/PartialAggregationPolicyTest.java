@@ -45,7 +45,8 @@ class PartialAggregationPolicyTest {
     PartialAggregationPolicy policy = new PartialAggregationPolicy(node, new FixedReservation());
     assertThat(policy.prefersPackedSums()).isFalse();
 
-    policy.observeGroups(IntStream.range(0, 200).map(row -> row / runLength).toArray(), 200, 70_000);
+    policy.observeGroups(
+        IntStream.range(0, 200).map(row -> row / runLength).toArray(), 200, 70_000);
     policy.finishTask(280_000, 70_000, 1 << 20);
 
     assertThat(new PartialAggregationPolicy(node, new FixedReservation()).prefersPackedSums())

@@ -20,6 +20,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ProjectOperatorTest {
   private static List<RowBatch> projectRows(ProjectNode.Builder node, RowBatch batch) {
@@ -73,6 +75,21 @@ class ProjectOperatorTest {
       assertThat(filters).map(RowFilter::columnIndexes).containsExactly(List.of(2));
       assertThat(filters.getFirst().selector().selectRows(batch, selectedRowIndexes)).isOne();
       assertThat(selectedRowIndexes).startsWith(1);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"%a_c%, !, 1", "%a!%, !, 1", "%a!, !, 0", "%a%, !!, 0"})
+  void offersLikeAsRowFilterOnlyIfItsPatternIsValid(String pattern, String escape, int count) {
+    Expression condition =
+        createCall(
+            "like",
+            DataType.BOOLEAN,
+            createColumn(0, DataType.VARCHAR),
+            createConstant(DataType.VARCHAR, pattern),
+            createConstant(DataType.VARCHAR, escape));
+    try (TaskContext context = TestPlans.createContext(TestPlans.UNLIMITED_BYTES)) {
+      assertThat(RowFilters.createFilters(condition, context)).hasSize(count);
     }
   }
 

@@ -42,6 +42,8 @@ final class DriftFuzzTest {
           "SELECT COUNT(*) AS id, k, 's' AS status, 'g' || id % 3 AS label, CAST(SUM(NULLIF(cents % (1 + id / 8), 7)) AS BIGINT) AS cents,"
               + " COUNT(*) FILTER (WHERE amount > 0) AS amount FROM t GROUP BY k, id % 3",
           "SELECT id / 9 AS id, COUNT(DISTINCT k % 40) AS k, 's' AS status, 'l' AS label, MAX(cents) AS cents, COUNT(DISTINCT cents) AS amount FROM t GROUP BY id / 9",
+          // The scan applies the pattern and the sort's threshold before it decodes the rest.
+          "SELECT id, LENGTH(label) AS k, status, label, cents, amount FROM t WHERE label LIKE '%l-1%' AND status NOT LIKE '_2' ORDER BY cents NULLS FIRST, id LIMIT 20",
           "SELECT * FROM t ORDER BY cents DESC NULLS LAST, id LIMIT 5000",
           "SELECT a.id, a.k, b.status, a.label, b.cents, a.amount FROM t a JOIN (SELECT k, MAX(status) AS status, MIN(cents) AS cents FROM t GROUP BY k) b ON a.k = b.k WHERE a.id % 1000 = 3",
           "SELECT * FROM t WHERE id IN (SELECT id + 1 FROM t WHERE amount > 0 AND cents % 5 = 0)");

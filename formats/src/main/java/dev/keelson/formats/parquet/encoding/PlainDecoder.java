@@ -15,12 +15,18 @@ import org.apache.parquet.format.Type;
 /** Decodes the PLAIN encoding. */
 final class PlainDecoder implements ValueDecoder {
   private static final int INT96_BYTES = 12;
+  private static final int CACHE_LINE_BYTES = 64;
+  private static final int PREFETCH_BYTES = 2048;
 
   private final Type type;
   private final int valueBytes;
   private final PageInput input;
   private int pendingBits;
   private int pendingBitCount;
+
+  /** Keeps the compiler from removing the loads that only bring a page into the cache. */
+  @SuppressWarnings("unused")
+  private int prefetchChecksum;
 
   PlainDecoder(Type type, int typeLength, PageInput input) {
     this.type = type;
@@ -160,8 +166,16 @@ final class PlainDecoder implements ValueDecoder {
     int[] offsets = new int[count + 1];
     int position = start;
     int byteCount = 0;
+    int checksum = 0;
     for (int index = 0; index < count; index++) {
       int length = LittleEndian.getInt(page, position);
+      // Each position depends on the previous length, so without these loads no misses overlap.
+      int prefetchPosition = Math.min(position, limit - PREFETCH_BYTES);
+      if (prefetchPosition >= 0) {
+        checksum +=
+            page[prefetchPosition + PREFETCH_BYTES - 1]
+                + page[prefetchPosition + PREFETCH_BYTES - 1 - CACHE_LINE_BYTES];
+      }
       position += Integer.BYTES;
       if (length < 0 || length > limit - position) {
         throw PageInput.createFormatError(
@@ -171,6 +185,7 @@ final class PlainDecoder implements ValueDecoder {
       byteCount += length;
       offsets[index + 1] = byteCount;
     }
+    prefetchChecksum = checksum;
     input.consumeBytes(position - start);
     return offsets;
   }

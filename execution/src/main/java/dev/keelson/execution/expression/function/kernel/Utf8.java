@@ -24,11 +24,15 @@ public final class Utf8 {
 
   public static int countCodePoints(byte[] data, int start, int end) {
     int count = end - start;
-    for (int position = start; position < end; position += Long.BYTES) {
-      long word = LittleEndian.getPaddedLong(data, position, Math.min(end, position + Long.BYTES));
-      count -= Long.bitCount(word & ~(word << 1) & HIGH_BITS);
+    int position = start;
+    for (; end - position > Long.BYTES; position += Long.BYTES) {
+      count -= countContinuations(LittleEndian.getLong(data, position));
     }
-    return count;
+    return count - countContinuations(LittleEndian.getPaddedLong(data, position, end));
+  }
+
+  private static int countContinuations(long word) {
+    return Long.bitCount(word & ~(word << 1) & HIGH_BITS);
   }
 
   /** Returns the position after {@code count} code points, or {@code end}. */

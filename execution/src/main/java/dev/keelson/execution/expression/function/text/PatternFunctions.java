@@ -17,6 +17,7 @@ import dev.keelson.execution.expression.function.kernel.Kernel;
 import dev.keelson.execution.expression.function.kernel.Nulls;
 import dev.keelson.execution.expression.function.kernel.RowKernels;
 import dev.keelson.execution.expression.function.kernel.Slice;
+import dev.keelson.protocol.plan.Call;
 import dev.keelson.spi.function.BuiltInScalar;
 import dev.keelson.spi.function.Release;
 import java.util.Objects;
@@ -97,6 +98,28 @@ public final class PatternFunctions {
       }
       default -> null;
     };
+  }
+
+  /** Returns whether {@code call} is a LIKE with a valid literal pattern, which cannot fail. */
+  public static boolean isValidConstantLike(Call call) {
+    if (BuiltInScalar.getFunction(call) != BuiltInScalar.LIKE
+        || call.getArgumentsCount() < 2
+        || !call.getArgumentsList().stream()
+            .skip(1)
+            .allMatch(argument -> argument.getLiteral().hasBytesValue())) {
+      return false;
+    }
+    String pattern = call.getArguments(1).getLiteral().getBytesValue().toStringUtf8();
+    String escape =
+        call.getArgumentsCount() > 2
+            ? call.getArguments(2).getLiteral().getBytesValue().toStringUtf8()
+            : DEFAULT_ESCAPE;
+    try {
+      var _ = new LikePattern(pattern, escape, false);
+      return true;
+    } catch (KeelsonException _) {
+      return false;
+    }
   }
 
   private static Kernel bindLike(CallSignature call, boolean ignoresCase) {

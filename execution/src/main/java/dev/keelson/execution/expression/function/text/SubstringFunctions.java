@@ -6,6 +6,8 @@ import dev.keelson.columnar.Column;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.columnar.text.Utf8Validator;
+import dev.keelson.execution.expression.function.kernel.ArenaKernel;
 import dev.keelson.execution.expression.function.kernel.CallSignature;
 import dev.keelson.execution.expression.function.kernel.Kernel;
 import dev.keelson.execution.expression.function.kernel.RowKernels;
@@ -26,9 +28,8 @@ public final class SubstringFunctions {
   public static @Nullable Kernel bindFunction(CallSignature call) {
     SubstringFunctions functions = new SubstringFunctions(call);
     return switch (call.function()) {
-      case LENGTH -> call.bindLongs("s", functions::measureLength);
-      case OCTET_LENGTH ->
-          call.bindLongs("s", (arguments, row) -> ((BytesColumn) arguments[0]).getLength(row));
+      case LENGTH -> functions.bindLength(call);
+      case OCTET_LENGTH -> bindByteCount(call);
       case BIT_LENGTH ->
           call.bindLongs("s", (arguments, row) -> 8L * ((BytesColumn) arguments[0]).getLength(row));
       case LOCATE ->
@@ -66,6 +67,24 @@ public final class SubstringFunctions {
     return isBinary
         ? start + Math.clamp(count, 0, text.end - start)
         : Utf8.skipCodePoints(text.data, start, text.end, count);
+  }
+
+  private static Kernel bindByteCount(CallSignature call) {
+    return call.bindLongs("s", (arguments, row) -> ((BytesColumn) arguments[0]).getLength(row));
+  }
+
+  /** One test of all bytes of a column costs far less than counting the characters of each row. */
+  private ArenaKernel bindLength(CallSignature call) {
+    Kernel byteCount = bindByteCount(call);
+    Kernel characterCount = call.bindLongs("s", this::measureLength);
+    return (arguments, rowCount, arena) -> {
+      BytesColumn column = (BytesColumn) arguments[0];
+      int[] offsets = column.getOffsets();
+      boolean isAscii =
+          column.getEntryIndexes() == null
+              && Utf8Validator.isAscii(column.getData(), offsets[0], offsets[rowCount]);
+      return (isAscii ? byteCount : characterCount).computeColumn(arguments, rowCount, arena);
+    };
   }
 
   private long measureLength(Column[] arguments, int row) {
