@@ -170,3 +170,8 @@ After the scan, this job takes 426 s, which is 1.9 times the deep run's limit of
 3. Packed rows between operators hardly changed the window's user time on these machines: 64 s against 65 s with splits on demand. Find out why.
 4. Five of the seven jobs without faults excluded a worker (finding 7). Whether those workers were healthy was not examined.
 5. The stand-in does not bound the workers' page caches.
+
+## Push against ordered pull on 120 workers
+
+**Question.** With the deep run's 2,000 partitions, which design is faster under the fault schedule? On 32 workers with 144 partitions, a block has 14 times as many rows, and a reader has a fourteenth of the sources.
+One machine shows neither the waits for sources nor the disk reads. Two groups of 120 workers run the two designs at the same time, each over 30 billion scans.

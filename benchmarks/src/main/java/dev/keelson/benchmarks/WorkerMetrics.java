@@ -39,9 +39,8 @@ final class WorkerMetrics implements AutoCloseable {
       List.of(
           new Figure("CPU-seconds", "process_cpu_seconds_total", false),
           new Figure("garbage collection, s", "jvm_gc_seconds_total", false),
-          new Figure("partitions split on demand", "keelson_shuffle_splits_total", false),
-          new Figure("splitting, CPU-seconds", "keelson_shuffle_split_cpu_seconds_total", false),
-          new Figure("from request to split, s", "keelson_shuffle_split_seconds_total", false),
+          new Figure("writing runs, s", "keelson_shuffle_scatter_seconds_total", false),
+          new Figure("discarded transfers", "keelson_shuffle_failed_subscriptions_total", false),
           new Figure("shuffle requests", "keelson_shuffle_requests_total", false),
           new Figure("received bytes per scan", "keelson_shuffle_fetched_bytes_total", true),
           new Figure("disk bytes read per scan", "process_disk_read_bytes_total", true),

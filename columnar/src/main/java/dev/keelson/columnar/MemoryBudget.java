@@ -36,11 +36,6 @@ public record MemoryBudget(long heapBytes) {
     return (heapBytes - RUNTIME_BYTES) / 48;
   }
 
-  /** Returns the share that caches small partitions after their split into sub-partitions. */
-  public long getSplitCacheBytes() {
-    return Math.min((heapBytes - RUNTIME_BYTES) / 64, 32L << 20);
-  }
-
   /** Returns the share that caches the partition indexes of shuffle outputs. */
   public long getShuffleIndexCacheBytes() {
     return (heapBytes - RUNTIME_BYTES) / 32;

@@ -1,7 +1,6 @@
 package dev.keelson.columnar;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -57,13 +56,6 @@ public final class PartitionedRows implements AutoCloseable {
   /** Returns the number of rows before {@code partition}, which may be the partition count. */
   public int getStartRow(int partition) {
     return startRows[partition];
-  }
-
-  /** Returns the same rows with each {@code width} partitions as one. Close only the result. */
-  public PartitionedRows mergePartitions(int width) {
-    int[] mergedStartRows = new int[getPartitionCount() / width + 1];
-    Arrays.setAll(mergedStartRows, partition -> startRows[partition * width]);
-    return new PartitionedRows(mergedStartRows, rows);
   }
 
   public long getRetainedBytes() {

@@ -67,7 +67,6 @@ class PushShuffleFaultTest {
     String script =
         FaultFunctions.buildDeclarations(directory.resolve("functions"))
             + """
-            SET 'batch.shuffle.strategy' = 'push';
             SET 'batch.shuffle.partitions' = '6';
             SET 'batch.scan.max-task-rows' = '250000';
             SET 'batch.lineage-checkpoint.mode' = 'off';

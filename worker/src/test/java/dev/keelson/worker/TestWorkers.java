@@ -203,11 +203,7 @@ final class TestWorkers implements AutoCloseable {
 
   /** Runs a map to completion. */
   AttemptId runMap(int index, TestStages job, int mapIndex) {
-    return runMap(index, job.createMapStage(), mapIndex, job.createMapTask(mapIndex));
-  }
-
-  AttemptId runMap(int index, StageDefinition stage, int mapIndex, Task task) {
-    AttemptId id = assignTask(index, stage, mapIndex, task);
+    AttemptId id = assignTask(index, job.createMapStage(), mapIndex, job.createMapTask(mapIndex));
     mapCounts.merge(index, 1, Integer::sum);
     return leader.waitForResult(id).getAttempt();
   }

@@ -64,7 +64,6 @@ final class AttemptTracker {
           .setGroupName(stage.job.group.name())
           .setGroupPercent(stage.job.group.guaranteedPercent());
       addSliceHints(task, assignment);
-      assignment.setUnneededSubPartitions(stage.inputs.findUnneededSubPartitions(task));
       assignment.setEstimatedInputBytes(stage.inputs.estimateBytes(task));
       stage.statistics.recordAssignment(nowMillis);
       // Any worker may cache a broadcast again, as a relay for this task.

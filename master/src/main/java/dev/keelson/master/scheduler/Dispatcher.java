@@ -22,12 +22,6 @@ import org.jspecify.annotations.Nullable;
 final class Dispatcher {
   private static final double MAX_QUEUED_SECONDS = 4;
 
-  /**
-   * A source does no work for a range of ordered maps before it is read, so only the reader's
-   * memory should limit how far it fetches ahead, and how many reads share a request.
-   */
-  private static final double MAX_QUEUED_ORDERED_SECONDS = 16;
-
   private static final int MAX_QUEUE_DEPTH = 32;
   // A stage is assigned at once if each slot gets little time or many tasks.
   private static final double MAX_DIVIDED_SECONDS = 0.75;
@@ -234,9 +228,7 @@ final class Dispatcher {
    * the division goes to the workers that finish first.
    */
   private int computeQueueDepth(TaskQueue queue, ScheduledWorker worker) {
-    double queuedSeconds =
-        queue.stage.inputs.readsOrderedMaps() ? MAX_QUEUED_ORDERED_SECONDS : MAX_QUEUED_SECONDS;
-    double maxDepth = queuedSeconds / Math.max(1e-3, queue.stage.getMeanTaskSeconds());
+    double maxDepth = MAX_QUEUED_SECONDS / Math.max(1e-3, queue.stage.getMeanTaskSeconds());
     double meanDepth =
         queueDepths.computeIfAbsent(queue, _ -> (queue.getSize() + 1.0) / workers.getSlotCount());
     double share = (1 + meanDepth) / worker.getSlowdown(queue.stage) - 1;

@@ -94,10 +94,6 @@ final class OutputTracker {
     return !unavailableOutputs.get(task.index);
   }
 
-  int countLeadingAvailableOutputs() {
-    return unavailableOutputs.isEmpty() ? stage.tasks.length : unavailableOutputs.nextSetBit(0);
-  }
-
   int countUnavailableOutputs() {
     return unavailableOutputs.cardinality();
   }

@@ -39,12 +39,10 @@ final class PrefetchPlanner {
 
   private final WorkerPool workers;
   private final Outbox outbox;
-  private final RangePrefetchPlanner rangePlanner;
 
   PrefetchPlanner(WorkerPool workers, Outbox outbox) {
     this.workers = workers;
     this.outbox = outbox;
-    this.rangePlanner = new RangePrefetchPlanner(workers, outbox);
   }
 
   /** Starts the rounds that are due. The lineage of {@code job} must be up to date. */
@@ -54,7 +52,6 @@ final class PrefetchPlanner {
         endPrefetches(stage);
         continue;
       }
-      rangePlanner.advancePrefetch(stage);
       if (isWorthPrefetching(stage) && isRoundDue(stage)) {
         startRound(stage);
       }
@@ -223,9 +220,8 @@ final class PrefetchPlanner {
 
   /** Also covers reruns that have become unnecessary because a suspect worker is back. */
   private void endPrefetches(ScheduledStage stage) {
-    if (stage.prefetchMissingCounts != null || stage.prefetchedMapCount > 0) {
+    if (stage.prefetchMissingCounts != null) {
       stage.prefetchMissingCounts = null;
-      stage.prefetchedMapCount = 0;
       Arrays.stream(stage.tasks).forEach(task -> task.prefetchWorker = null);
       outbox.sendCompletion(stage);
     }

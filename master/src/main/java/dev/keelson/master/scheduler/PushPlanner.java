@@ -290,12 +290,9 @@ final class PushPlanner {
             || tasks.stream().allMatch(task -> task.getAttemptReason() == AttemptReason.BACKUP))) {
       return Route.DEFERRED;
     }
-    // An owner fetches the whole partition, whereas the sources can select a few ranges.
+    // Without owners, each range would fetch the whole partition.
     boolean isWorthOwning =
-        input.subPartitionCount > 0
-            && hasEnoughPartitions(input.exchange)
-            && !input.exchange.lateFailures.get(partition)
-            && 2 * tasks.size() >= input.tasksByPartition.get(partition).size();
+        input.subPartitionCount > 0 && !input.exchange.lateFailures.get(partition);
     return isWorthOwning ? null : Route.SOURCES;
   }
 

@@ -38,7 +38,6 @@ final class ScheduledStage {
   private final long estimatedRowCount;
   final List<ScheduledStage> broadcastProducers = new ArrayList<>();
   final BroadcastHolders broadcastHolders = new BroadcastHolders();
-  final RangeQueue.Membership rangeMembership = new RangeQueue.Membership();
   final OutputTracker outputs;
   // The workers that know the current sources of `outputs`.
   final BitSet sourceRecipients = new BitSet();
@@ -64,8 +63,6 @@ final class ScheduledStage {
   final UploadingAttempts uploads = new UploadingAttempts();
   // The outstanding task count of each producer at the latest prefetch round; null without one.
   int @Nullable [] prefetchMissingCounts;
-  // The leading maps of its producer that the rounds of RangePrefetchPlanner have covered.
-  int prefetchedMapCount;
   CheckpointState checkpointState = CheckpointState.NONE;
   boolean hasHadCheckpoint;
   // Whether a worker has reported that the tasks wait for storage, and therefore read ahead.
@@ -141,7 +138,7 @@ final class ScheduledStage {
     this.missingSinkResultCount = hasSinks && !isDiscarded() ? tasks.length : 0;
     this.outputs = new OutputTracker(this);
     this.pushedInputs = new PushedInputs(this);
-    for (int index = 0; index < nodes.size() && job.options.pushesShuffles(); index++) {
+    for (int index = 0; index < nodes.size(); index++) {
       if (nodes.get(index).getExchangeWrite().getPartitionCount() > 1) {
         pushedExchanges.put(index, new PushedExchange(this, index));
       }

@@ -15,15 +15,13 @@ record SchedulingOptions(
     int weight,
     long outageTimeoutMillis,
     boolean allowsCheckpoints,
-    double minRecomputationSeconds,
-    boolean pushesShuffles) {
+    double minRecomputationSeconds) {
 
   static SchedulingOptions parseOptions(Map<String, String> options) {
     return new SchedulingOptions(
         CommonOptions.WEIGHT.getValue(options),
         BatchOptions.OUTAGE_TIMEOUT.getValue(options).toMillis(),
         BatchOptions.LINEAGE_CHECKPOINT_MODE.getValue(options) != LineageCheckpointMode.OFF,
-        BatchOptions.MIN_RECOMPUTATION_SECONDS.getValue(options),
-        BatchOptions.SHUFFLE_STRATEGY.getValue(options) == BatchOptions.ShuffleStrategy.PUSH);
+        BatchOptions.MIN_RECOMPUTATION_SECONDS.getValue(options));
   }
 }

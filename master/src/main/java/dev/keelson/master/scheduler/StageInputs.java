@@ -1,23 +1,18 @@
 package dev.keelson.master.scheduler;
 
 import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Multiset;
-import com.google.protobuf.ByteString;
 import dev.keelson.protocol.control.ProxyRange;
 import dev.keelson.protocol.plan.ExchangeId;
 import dev.keelson.protocol.plan.ExchangeSlice;
-import dev.keelson.protocol.plan.Fragment;
 import dev.keelson.protocol.plan.SubPartitioning;
 import dev.keelson.protocol.plan.Task;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -52,20 +47,6 @@ final class StageInputs {
     return hasOnlyShuffles;
   }
 
-  /** Returns whether the maps of some shuffle have ordered their rows by sub-partition. */
-  boolean readsOrderedMaps() {
-    for (int node : shuffleNodes) {
-      ExchangeId exchange = stage.getExchange(node);
-      Fragment producer = stage.job.stages.get(exchange.getStageId()).definition.getFragment();
-      if (getSubPartitionCount(node) > 0
-          && producer.getNodes(exchange.getNodeIndex()).getExchangeWrite().getSubPartitionCount()
-              > 1) {
-        return true;
-      }
-    }
-    return false;
-  }
-
   boolean isShuffle(ExchangeSlice slice) {
     int mapCount = slice.getMapEnd() - slice.getMapStart();
     return mapCount > 1 && mapCount == stage.getProducer(slice).tasks.length;
@@ -98,56 +79,6 @@ final class StageInputs {
         .getNodes(nodeIndex)
         .getExchangeRead()
         .getSubPartitioning();
-  }
-
-  /**
-   * Returns those sub-partitions of the partition of {@code task} whose tasks need not run. The
-   * tasks of one partition are consecutive.
-   */
-  ByteString findUnneededSubPartitions(ScheduledTask task) {
-    if (findSharedPartition(task).isEmpty()) {
-      return ByteString.EMPTY;
-    }
-    ExchangeSlice slice = getFirstSlice(task.index);
-    int count = getSubPartitionCount(slice.getNodeIndex());
-    int offset = slice.getPartitionStart() & -count;
-    BitSet indexes = new BitSet();
-    for (int step : new int[] {-1, 1}) {
-      for (int index = task.index + step; index >= 0 && index < stage.tasks.length; index += step) {
-        ExchangeSlice other = getFirstSlice(index);
-        if (other.getNodeIndex() != slice.getNodeIndex()
-            || (other.getPartitionStart() & -count) != offset) {
-          break;
-        }
-        indexes.set(
-            other.getPartitionStart() - offset,
-            other.getPartitionEnd() - offset,
-            !stage.tasks[index].isOutstanding());
-      }
-    }
-    return ByteString.copyFrom(indexes.toByteArray());
-  }
-
-  /** Returns the partition of which {@code task} reads only a range, if any. */
-  OptionalInt findSharedPartition(ScheduledTask task) {
-    ExchangeSlice slice = getFirstSlice(task.index);
-    int count = slice.getMapEnd() == 0 ? 0 : getSubPartitionCount(slice.getNodeIndex());
-    return count <= slice.getPartitionEnd() - slice.getPartitionStart()
-        ? OptionalInt.empty()
-        : OptionalInt.of(slice.getPartitionStart() / count);
-  }
-
-  /** Estimates the input of all ranges of the shared partition of {@code task}. */
-  long estimatePartitionBytes(ScheduledTask task) {
-    ExchangeSlice slice = getFirstSlice(task.index);
-    return estimateBytes(task)
-        * getSubPartitionCount(slice.getNodeIndex())
-        / (slice.getPartitionEnd() - slice.getPartitionStart());
-  }
-
-  private ExchangeSlice getFirstSlice(int taskIndex) {
-    return Iterables.getFirst(
-        stage.definition.getTasks(taskIndex).getSlicesList(), ExchangeSlice.getDefaultInstance());
   }
 
   long estimateBytes(ScheduledTask task) {

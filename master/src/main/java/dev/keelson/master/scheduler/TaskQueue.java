@@ -8,7 +8,6 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
-import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 
 /** The runnable tasks of one stage that run for the same reason. */
@@ -25,7 +24,6 @@ final class TaskQueue {
   // Tasks by the worker that holds their input. No deque in it is empty.
   private final LinkedHashMap<ScheduledWorker, Deque<ScheduledTask>> localTasks =
       new LinkedHashMap<>();
-  private final RangeQueue ranges;
   private final ScanQueue scans;
   private int size;
 
@@ -33,7 +31,6 @@ final class TaskQueue {
     this.stage = stage;
     this.reason = reason;
     this.scans = new ScanQueue(stage.tasks.length);
-    this.ranges = new RangeQueue(stage.rangeMembership);
   }
 
   int getSize() {
@@ -43,16 +40,9 @@ final class TaskQueue {
   void addTask(ScheduledTask task, @Nullable ScheduledWorker inputHolder, boolean isLarge) {
     size++;
     // Reruns are few and urgent, so they spread over all workers.
-    if (inputHolder == null && !isLarge && reason == AttemptReason.FIRST_RUN) {
-      OptionalInt partition = stage.inputs.findSharedPartition(task);
-      if (partition.isPresent()) {
-        ranges.addTask(task, partition.getAsInt());
-        return;
-      }
-      if (stage.hasScans) {
-        scans.addTask(task.index);
-        return;
-      }
+    if (inputHolder == null && !isLarge && reason == AttemptReason.FIRST_RUN && stage.hasScans) {
+      scans.addTask(task.index);
+      return;
     }
     Deque<ScheduledTask> tasks =
         inputHolder == null
@@ -68,7 +58,6 @@ final class TaskQueue {
   /** Removes the tasks that can run anywhere. */
   List<ScheduledTask> removeUnplacedTasks() {
     List<ScheduledTask> tasks = new ArrayList<>(unplacedTasks);
-    ranges.drainTasks(tasks);
     while (!scans.isEmpty()) {
       tasks.add(stage.tasks[scans.removeTask(0, 1)]);
     }
@@ -84,7 +73,7 @@ final class TaskQueue {
 
   /** Returns a worker that holds the input of a task, unless some task can run anywhere. */
   @Nullable ScheduledWorker findInputHolder() {
-    return unplacedTasks.isEmpty() && ranges.isEmpty() && scans.isEmpty() && !localTasks.isEmpty()
+    return unplacedTasks.isEmpty() && scans.isEmpty() && !localTasks.isEmpty()
         ? localTasks.firstEntry().getKey()
         : null;
   }
@@ -103,8 +92,6 @@ final class TaskQueue {
       task = unplacedTasks.removeFirst();
     } else if (!scans.isEmpty()) {
       task = stage.tasks[scans.removeTask(worker.shareStart, worker.shareEnd)];
-    } else if (!ranges.isEmpty()) {
-      task = ranges.removeTask(worker);
     } else if (!localTasks.isEmpty() && stage.pushedInputs.hasOwners()) {
       ScheduledWorker owner = findOverloadedOwner(worker, allowsRemoteInput);
       if (owner == null) {
@@ -112,25 +99,12 @@ final class TaskQueue {
       }
       task = pollLocalTask(owner, false);
     } else if (allowsRemoteInput && !localTasks.isEmpty()) {
-      task =
-          stage.prefetchedMapCount > 0
-              ? takePrefetchedRanges(worker)
-              : pollLocalTask(localTasks.firstEntry().getKey(), false);
+      task = pollLocalTask(localTasks.firstEntry().getKey(), false);
     } else {
       return null;
     }
     size--;
     return task;
-  }
-
-  /** Takes many ranges of one worker, because the sources split each further partition again. */
-  private ScheduledTask takePrefetchedRanges(ScheduledWorker worker) {
-    ScheduledWorker holder = findBusiestHolder();
-    for (int count = Math.ceilDiv(countLocalTasks(holder), 2); count > 0; count--) {
-      ScheduledTask task = pollLocalTask(holder, false);
-      ranges.addTask(task, stage.inputs.findSharedPartition(task).orElse(-1));
-    }
-    return ranges.removeTask(worker);
   }
 
   /**

@@ -42,8 +42,6 @@ final class JobShape {
   // If above 0, the earlier stages stand for a recursion, and the others are planned only when the
   // job restarts.
   int restartStageId;
-  // Whether an exchange that is read in ranges has its reader's partition count and a hash column.
-  boolean hasHashedRanges;
   // The consecutive partitions that a task reads of a shuffle without ranges.
   int partitionsPerTask = 1;
 
@@ -183,7 +181,7 @@ final class JobShape {
         read.getSubPartitioningBuilder()
             .setPartitionCount(Math.ceilDiv(shape.taskCount(), RANGES_PER_PARTITION))
             .setSubPartitionCount(RANGES_PER_PARTITION)
-            .addAllHashColumns(hasHashedRanges ? List.of(0) : List.of());
+            .addHashColumns(0);
       }
       read.setIsBroadcast(input.edge() == Edge.BROADCAST)
           .getExchangeBuilder()
@@ -213,14 +211,14 @@ final class JobShape {
 
   private ExchangeWriteNode.Builder createWrite(int stageId) {
     for (StageShape reader : stages) {
-      if (hasHashedRanges && reader.inputs().contains(ranges(stageId))) {
+      if (reader.inputs().contains(ranges(stageId))) {
         return ExchangeWriteNode.newBuilder()
             .setPartitionCount(Math.ceilDiv(reader.taskCount(), RANGES_PER_PARTITION))
             .addHashColumns(0);
       }
     }
     boolean isStored =
-        hasHashedRanges
+        stages.get(stageId).inputs().stream().anyMatch(input -> input.edge() == Edge.RANGES)
             && stages.get(findLastReader(stageId)).inputs().equals(List.of(forward(stageId)));
     return ExchangeWriteNode.newBuilder().setPartitionCount(isStored ? 1 : 2_000);
   }

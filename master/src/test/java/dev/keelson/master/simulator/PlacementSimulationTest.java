@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keelson.protocol.control.Assignment;
 import dev.keelson.protocol.control.AttemptId;
 import dev.keelson.protocol.control.ProxyRange;
+import dev.keelson.protocol.control.SliceHint;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -68,8 +69,8 @@ class PlacementSimulationTest {
     cluster.assignmentListener =
         assignment -> {
           if (assignment.getAttempt().getStage().getStageId() == 2) {
-            assignment
-                .getSliceHintsList()
+            assignment.getSliceHintsList().stream()
+                .filter(SliceHint::hasProxyRange)
                 .forEach(
                     hint ->
                         rangesByTask.put(
@@ -91,7 +92,12 @@ class PlacementSimulationTest {
   void givesEachWorkerConsecutiveTasksInProportionToItsSpeed() {
     SimulatedCluster cluster = new SimulatedCluster(1, 2, 10, 1);
     cluster.chooseLiveHosts(10).forEach(host -> host.slowdownFactor = 2);
-    JobShape shape = JobShape.createChain(4, 800, 50);
+    // The shuffles are too small for owners.
+    JobShape shape = new JobShape();
+    shape.addStage(800, 50, 10_000_000);
+    for (int stageId = 0; stageId < 3; stageId++) {
+      shape.addStage(800, 50, 10_000_000, JobShape.shuffle(stageId));
+    }
     shape.addStage(1, 10_000, 0, JobShape.shuffle(3));
     SimulatedJob job = cluster.submitJob(shape, NO_CHECKPOINTS);
 

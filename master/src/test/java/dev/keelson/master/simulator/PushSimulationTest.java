@@ -21,8 +21,7 @@ class PushSimulationTest {
   private static final int TASK_COUNT = PARTITION_COUNT * RANGES_PER_PARTITION;
   private static final long TASK_MILLIS = 1_000;
   private static final long IDEAL_MILLIS = 4 * TASK_COUNT * TASK_MILLIS / WORKER_COUNT;
-  private static final Map<String, String> OPTIONS =
-      Map.of("batch.shuffle.strategy", "push", "batch.lineage-checkpoint.mode", "off");
+  private static final Map<String, String> OPTIONS = Map.of("batch.lineage-checkpoint.mode", "off");
 
   private final SimulatedCluster cluster = new SimulatedCluster(1, 10, 2, 1);
   private final SimulationMetrics metrics = cluster.metrics;
@@ -178,11 +177,8 @@ class PushSimulationTest {
     for (int round = 0; round < 40; round++) {
       if (round % 20 == 0) {
         JobShape shape = JobShape.createRandom(random, 300, JobShape.Edge.RANGES);
-        shape.hasHashedRanges = true;
         shape.partitionsPerTask = 1 << random.nextInt(3);
-        jobs.add(
-            small.submitJob(
-                shape, random.nextBoolean() ? OPTIONS : Map.of("batch.shuffle.strategy", "push")));
+        jobs.add(small.submitJob(shape, random.nextBoolean() ? OPTIONS : Map.of()));
       }
       small.advanceTime(random.nextInt(10_000));
       Consumer<SimulatedCluster> nemesis =
@@ -211,7 +207,6 @@ class PushSimulationTest {
 
   private SimulatedJob submitJob(int taskCount, long outputBytes) {
     JobShape shape = new JobShape();
-    shape.hasHashedRanges = true;
     int scans = shape.addStage(taskCount, TASK_MILLIS, outputBytes);
     int unique = shape.addStage(taskCount, TASK_MILLIS, outputBytes, JobShape.ranges(scans));
     int ordered = shape.addStage(taskCount, TASK_MILLIS, outputBytes, JobShape.ranges(unique));

@@ -74,7 +74,7 @@ class RandomFaultSimulationTest {
 
   @ParameterizedTest
   @MethodSource("generateFewerSeeds")
-  void completesJobsThatPrefetchRanges(long seed) {
+  void completesJobsWhoseRangesArePlannedAhead(long seed) {
     SplittableRandom random = new SplittableRandom(seed);
     SimulatedCluster cluster =
         new SimulatedCluster(seed, random.nextInt(2, 4), random.nextInt(1, 4), 1);

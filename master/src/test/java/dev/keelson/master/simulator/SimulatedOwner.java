@@ -19,6 +19,8 @@ import java.util.function.Predicate;
 /** The subscriptions of a simulated worker. A transfer takes the time that its network needs. */
 final class SimulatedOwner {
   private static final long STALL_TIMEOUT_MILLIS = 15_000;
+  // A round visits every output, so a transfer has about this many.
+  private static final int ROUND_COUNT = 4;
 
   private static final class Transfer {
     final Subscription subscription;
@@ -27,6 +29,7 @@ final class SimulatedOwner {
     State state = State.FETCHING;
     boolean areMapsAvailable;
     long mapBytes;
+    int requestedMapCount;
     long stalledMillis;
 
     Transfer(Subscription subscription) {
@@ -76,7 +79,11 @@ final class SimulatedOwner {
                   * transfer.countPartitions()
                   / progress.getMapCount();
           transfer.stalledMillis = 0;
-          fetchMaps(transfer);
+          int newMapCount = progress.getAvailableMapCount() - transfer.requestedMapCount;
+          if (transfer.areMapsAvailable || newMapCount > progress.getMapCount() / ROUND_COUNT) {
+            transfer.requestedMapCount = progress.getAvailableMapCount();
+            fetchMaps(transfer);
+          }
         }
       }
     }

@@ -74,8 +74,6 @@ record BatchJobPlanner(ScriptAnalysis analysis, OptimizedPlan optimized) {
         .setFixedPartitionCount(BatchOptions.SHUFFLE_PARTITIONS.getValue(options).orElse(0))
         .setMaxBroadcastRowCount(BatchOptions.BROADCAST_MAX_ROWS.getValue(options))
         .setMaxScanTaskRowCount(BatchOptions.SCAN_MAX_TASK_ROWS.getValue(options).orElse(0))
-        .setOrdersSubPartitions(
-            BatchOptions.SHUFFLE_STRATEGY.getValue(options) == BatchOptions.ShuffleStrategy.PULL)
         .setMinHotRowCount(BatchOptions.SKEW_MIN_ROWS.getValue(options))
         .build();
   }

@@ -1,6 +1,5 @@
 package dev.keelson.planner.stage;
 
-import dev.keelson.planner.logical.AggregateSteps;
 import dev.keelson.planner.logical.Expressions;
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.LogicalPlan;
@@ -223,16 +222,8 @@ final class StageBuilder {
       int nodeIndex = nodeIndexes.getOrDefault(write, -1);
       ExchangeId id =
           ExchangeId.newBuilder().setStageId(stage.getStageId()).setNodeIndex(nodeIndex).build();
-      int orderedCount = chooseOrderedCount(output, estimator, tasks.getTasks().size());
-      if (orderedCount > 0) {
-        fragment
-            .getNodesBuilder(nodeIndex)
-            .getExchangeWriteBuilder()
-            .setSubPartitionCount(orderedCount);
-      }
       ExchangeLayout layout =
           createLayout(output, tasks, nodeIndexes)
-              .setOrderedSubPartitionCount(orderedCount)
               .setEstimatedRowCount(estimator.estimateRows(write))
               .setSourceRowCount(estimator.findSourceRows(write))
               .build();
@@ -243,40 +234,6 @@ final class StageBuilder {
       output.readers().forEach(edge -> edge.setInput(read));
     }
     return stage.setFragment(fragment).build();
-  }
-
-  /** Returns the sub-partitions that the maps of {@code output} keep apart, or 0 for none. */
-  private int chooseOrderedCount(Output output, RowEstimator estimator, int mapCount) {
-    ExchangeWriteNode write = output.write().getOperator().getExchangeWrite();
-    // The size of a partial aggregate is a guess, and its reader holds far fewer rows.
-    if (!plan.getOptions().getOrdersSubPartitions()
-        || write.getHashColumnsCount() == 0
-        || AggregateSteps.isPartial(JoinInputs.skipColumnSelection(output.write().getInput(0)))) {
-      return 0;
-    }
-    double rowCount = estimator.estimateRows(output.write());
-    // A join may run in the tasks of a larger stored view, and then has that view's sub-partitions.
-    List<LogicalNode> joinInputs =
-        output.readers().stream()
-            .map(Edge::consumer)
-            .filter(consumer -> consumer.getOperator().hasJoin())
-            .flatMap(join -> join.getInputs().stream())
-            .toList();
-    double readerRowCount =
-        new LogicalPlan(joinInputs)
-            .listNodes().stream().mapToDouble(estimator::estimateRows).reduce(rowCount, Math::max);
-    double partitionRows = readerRowCount / write.getPartitionCount();
-    double rowBytes = RowEstimator.estimateRowBytes(output.write());
-    SubPartitionSizing.Partition partition =
-        new SubPartitionSizing.Partition(
-            write.getPartitionCount(),
-            partitionRows,
-            partitionRows,
-            rowBytes / Sizing.ASSUMED_COMPRESSION_RATIO);
-    int count =
-        new SubPartitionSizing(sizing.getCluster())
-            .chooseOrderedCount(partition, rowCount / mapCount, rowBytes);
-    return count > 1 ? count : 0;
   }
 
   private boolean feedsRecursion() {

@@ -34,7 +34,6 @@ final class SubPartitionLayout {
   private final int partitionCount;
   private final double rowCount;
   private final int subPartitionCount;
-  private int maxRangeCount = 1;
 
   /**
    * Divides the partitions of {@code leaves}.
@@ -89,22 +88,12 @@ final class SubPartitionLayout {
         Math.min(
             maxUsefulCount,
             IntStream.range(0, partitionCount).map(this::countStoredRanges).max().orElseThrow());
-    // The sources need not split a leaf that is stored with at least as many sub-partitions.
+    // A leaf that is stored with at least as many sub-partitions needs no split.
     return leaves.stream()
         .mapToInt(leaf -> Math.clamp(getStoredCount(leaf), 1, maxUsefulCount))
         .filter(count -> count >= minCount && sizing.isCountSufficient(partition, count))
         .min()
-        .orElseGet(() -> chooseUnstoredCount(partition, minCount));
-  }
-
-  /** Prefers a count that the maps have kept apart to a larger one, which would need a split. */
-  private int chooseUnstoredCount(SubPartitionSizing.Partition partition, int minCount) {
-    int count = Math.max(minCount, sizing.chooseCount(partition, countSources()));
-    int orderedCount = plan.getLayout(largestLeaf).getOrderedSubPartitionCount();
-    return orderedCount >= Math.max(2, minCount)
-            && sizing.isCountSufficient(partition, orderedCount)
-        ? Math.min(count, orderedCount)
-        : count;
+        .orElseGet(() -> Math.max(minCount, sizing.chooseCount(partition, countSources())));
   }
 
   /** Returns the most rows that one of {@code nodes} holds until the leaves end, in all tasks. */
@@ -162,12 +151,6 @@ final class SubPartitionLayout {
     int count =
         sizing.chooseRangeCount(
             Math.min(partitionRows, rowCount / partitionCount), rowCount, countSources());
-    // A smaller range than the maps have kept apart would need a split at the sources.
-    int orderedCount = plan.getLayout(largestLeaf).getOrderedSubPartitionCount();
-    if (orderedCount > 1
-        && sizing.isRangeCountSufficient(partitionCount, rowCount / partitionCount, orderedCount)) {
-      count = Math.min(count, orderedCount);
-    }
     // A task that reads one stored output runs where that is, which outweighs a factor of two.
     return Math.min(
         subPartitionCount,
@@ -195,7 +178,6 @@ final class SubPartitionLayout {
       int partition,
       int rangeIndex,
       int rangeCount) {
-    maxRangeCount = Math.max(maxRangeCount, rangeCount);
     int width = subPartitionCount / rangeCount;
     int start = partition * subPartitionCount + rangeIndex * width;
     slice.setPartitionStart(start).setPartitionEnd(start + width);
@@ -208,16 +190,12 @@ final class SubPartitionLayout {
     }
   }
 
-  /** Describes {@code leaf}, once all its slices have been restricted. */
   SubPartitioning describeLeaf(LogicalNode leaf) {
-    int orderedCount = plan.getLayout(leaf).getOrderedSubPartitionCount();
-    boolean splitsInTask = orderedCount >= maxRangeCount && orderedCount < subPartitionCount;
     return SubPartitioning.newBuilder()
         .setPartitionCount(partitionCount)
         .setSubPartitionCount(subPartitionCount)
         .addAllHashColumns(getKeys(leaf).listColumns())
         .setStoredSubPartitionCount(getStoredCount(leaf))
-        .setFetchedSubPartitionCount(splitsInTask ? orderedCount : 0)
         .build();
   }
 

@@ -39,14 +39,6 @@ record SubPartitionSizing(ClusterShape cluster) {
   /** A source's part of a sub-partition has at least one block, with a fixed cost. */
   private static final double MIN_BLOCK_ROWS = 128;
 
-  /** Smaller blocks cost more than a split of larger ones. See journal/merged-pull.md. */
-  private static final double MIN_ORDERED_BLOCK_ROWS = 96;
-
-  /** A map orders at most this many rows at a time, in up to this share of its slot's memory. */
-  private static final double MAX_RUN_ROWS = 4 << 20;
-
-  private static final double RUN_MEMORY_FRACTION = 0.6;
-
   private static final int MAX_COUNT = 1 << 11;
 
   /**
@@ -83,35 +75,6 @@ record SubPartitionSizing(ClusterShape cluster) {
             partition.rowCount() / sourceCount / MIN_BLOCK_ROWS,
             (double) MAX_TOTAL_COUNT / partition.partitionCount());
     return Math.min(count, roundDownCount(maxCount));
-  }
-
-  /**
-   * Returns the sub-partitions that the maps of a shuffle keep apart, or 1 if its readers need
-   * none, or if the maps' rows cannot even fill one for each task.
-   *
-   * @param partition the one that the readers will have to divide
-   * @param rowBytes the size of a map's row in columns
-   */
-  int chooseOrderedCount(Partition partition, double mapRowCount, double rowBytes) {
-    if (isCountSufficient(partition, 1)) {
-      return 1;
-    }
-    double memoryRows = RUN_MEMORY_FRACTION * cluster.taskMemoryBytesPerSlot() / rowBytes;
-    double runRows = Math.min(mapRowCount, Math.min(MAX_RUN_ROWS, memoryRows));
-    int count =
-        Math.min(
-            chooseCount(partition, cluster.workerCount()),
-            roundDownCount(runRows / partition.partitionCount() / MIN_ORDERED_BLOCK_ROWS));
-    return isCountSufficient(partition, count)
-            || isRangeCountSufficient(partition.partitionCount(), partition.rowCount(), count)
-        ? count
-        : 1;
-  }
-
-  /** Returns whether {@code count} tasks per partition of {@code rowCount} rows are enough. */
-  boolean isRangeCountSufficient(int partitionCount, double rowCount, int count) {
-    return rowCount / count <= MAX_TASK_ROWS
-        && (long) partitionCount * count >= (long) TASKS_PER_SLOT * cluster.slotCount();
   }
 
   /** Returns how many of the sub-partitions of a stored view are worth a pass of their own. */

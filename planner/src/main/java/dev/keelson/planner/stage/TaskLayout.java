@@ -73,7 +73,7 @@ final class TaskLayout {
    * without this, one of its tasks would get nearly all of them.
    */
   private void interleaveTasks() {
-    // The ranges of a partition must run at about the same time, because they share its split.
+    // The ranges of a partition run in sequence, so that its owner can delete its runs early.
     List<List<Task>> runs = new ArrayList<>();
     for (int start = 0; start < tasks.size(); start += runs.getLast().size()) {
       runs.add(List.copyOf(tasks.subList(start, continuationTasks.nextClearBit(start + 1))));

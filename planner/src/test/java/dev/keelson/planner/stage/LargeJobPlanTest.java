@@ -69,27 +69,6 @@ class LargeJobPlanTest {
     assertThat(stages.getLast().getTasksCount()).isEqualTo(taskCount);
   }
 
-  /**
-   * Maps of 4 million rows cannot fill the sub-partitions of the largest job, so its tasks split.
-   */
-  @ParameterizedTest
-  @CsvSource({"6e9, 0, 0, 0", "24e9, 8, 8, 0", "150e9, 16, 16, 0", "600e9, 16, 256, 16"})
-  void ordersMapsBySubPartitionIfTheirBlocksAreLargeEnough(
-      double rowCount, int orderedCount, int readCount, int fetchedCount) {
-    List<Stage> stages =
-        planStages(
-            FIXED_PARTITIONS + "SET 'batch.shuffle.strategy' = 'pull'; SELECT * FROM ranked",
-            1,
-            _ -> (long) rowCount);
-
-    assertThat(listNodes(stages.getFirst(), KindCase.EXCHANGE_WRITE))
-        .map(node -> node.getExchangeWrite().getSubPartitionCount())
-        .containsExactly(orderedCount);
-    assertThat(getSubPartitioning(stages.getLast()).getSubPartitionCount()).isEqualTo(readCount);
-    assertThat(getSubPartitioning(stages.getLast()).getFetchedSubPartitionCount())
-        .isEqualTo(fetchedCount);
-  }
-
   @Test
   void readsEachStoredRangeWhereItIsWithoutASplit() {
     List<Stage> stages =

@@ -18,13 +18,6 @@ public final class BatchOptions {
     OFF
   }
 
-  /** How the rows of partitions that are too large for one task reach their tasks. */
-  public enum ShuffleStrategy {
-    SPLIT,
-    PUSH,
-    PULL
-  }
-
   public enum UnwrittenPartitionPolicy {
     FAIL,
     KEEP
@@ -33,14 +26,6 @@ public final class BatchOptions {
   /** Without it, the planner chooses each exchange's partition count from measured sizes. */
   public static final JobOption<Optional<Integer>> SHUFFLE_PARTITIONS =
       declareOption("batch.shuffle.partitions", BATCH, createIntegerParser(1, 100_000));
-
-  /** The alternatives to {@code SPLIT} are being compared; see journal/deep-run.md. */
-  public static final JobOption<ShuffleStrategy> SHUFFLE_STRATEGY =
-      declareOption(
-          "batch.shuffle.strategy",
-          BATCH,
-          createEnumParser(ShuffleStrategy.class),
-          ShuffleStrategy.SPLIT);
 
   public static final JobOption<Integer> BROADCAST_MAX_ROWS =
       declareOption(

@@ -70,10 +70,7 @@ final class Attempt {
   Attempt(Assignment assignment, @Nullable StageRuntime stage) {
     this.assignment = assignment;
     this.stage = stage;
-    this.sliceReads =
-        stage == null
-            ? Map.of()
-            : stage.createSliceReads(assignment.getTask(), assignment.getUnneededSubPartitions());
+    this.sliceReads = stage == null ? Map.of() : stage.createSliceReads(assignment.getTask());
     this.reportedStatus = createActiveStatus();
   }
 

@@ -13,7 +13,6 @@ import dev.keelson.protocol.control.SliceHint;
 import dev.keelson.protocol.control.StageDefinition;
 import dev.keelson.protocol.control.StageKey;
 import dev.keelson.protocol.http.MetricsPage;
-import dev.keelson.protocol.plan.ExchangeReadNode;
 import dev.keelson.protocol.plan.Failure;
 import dev.keelson.protocol.transport.ConnectionAcceptor;
 import dev.keelson.spi.option.BatchOptions;
@@ -25,7 +24,6 @@ import dev.keelson.worker.shuffle.BroadcastCache;
 import dev.keelson.worker.shuffle.ExchangeInput;
 import dev.keelson.worker.shuffle.OutputCopier;
 import dev.keelson.worker.shuffle.OutputStore;
-import dev.keelson.worker.shuffle.PartitionSplitter;
 import dev.keelson.worker.shuffle.ShuffleFetcher;
 import dev.keelson.worker.shuffle.ShuffleProxy;
 import dev.keelson.worker.shuffle.ShuffleServer;
@@ -65,7 +63,6 @@ public final class BatchRuntime implements AutoCloseable {
   private final int slotCount;
   private final OutputStore outputs;
   private final OutputCopier copier;
-  private final PartitionSplitter splitter;
   private final ShuffleFetcher fetcher;
   private final BroadcastCache broadcasts;
   private final ShuffleProxy proxy;
@@ -108,13 +105,10 @@ public final class BatchRuntime implements AutoCloseable {
     copier = new OutputCopier(outputs, services.connectorContext());
     // With more slots, a low priority would make stragglers on a machine that has several workers.
     BooleanSupplier sharesCore = () -> slotCount == 1 && services.memoryManager().hasStreamTasks();
-    splitter =
-        new PartitionSplitter(services, outputs, slotCount, budget, deletionLoop, sharesCore);
     fetcher =
         new ShuffleFetcher(
             services,
             outputs,
-            splitter,
             budget.getFetchBytes(),
             localReadLoop,
             deletionLoop,
@@ -133,7 +127,7 @@ public final class BatchRuntime implements AutoCloseable {
               reporter.reportSubscription(status);
               scheduleDispatch();
             });
-    server = new ShuffleServer(outputs, splitter, broadcasts, proxy, ownedPartitions::readRuns);
+    server = new ShuffleServer(outputs, broadcasts, proxy, ownedPartitions::readRuns);
     prefetchedInputs = new PrefetchedInputs(fetcher);
     prefetcher =
         new InputPrefetcher(fetcher, broadcasts, prefetchedInputs, ownedPartitions, slotCount);
@@ -158,7 +152,6 @@ public final class BatchRuntime implements AutoCloseable {
     return outputs.getStoredBytes()
         + broadcasts.getFileBytes()
         + spool.getDiskBytes()
-        + splitter.getFileBytes()
         + ownedPartitions.getFileBytes();
   }
 
@@ -224,9 +217,8 @@ public final class BatchRuntime implements AutoCloseable {
         fetcher.getRequestCount());
     page.addGauge(
         "keelson_worker_disk_bytes",
-        "Task outputs, broadcasts, split partitions and runs on the local disk",
+        "Task outputs, broadcasts and runs on the local disk",
         getDiskBytes());
-    splitter.addMetrics(page);
     ownedPartitions.addMetrics(page);
   }
 
@@ -290,10 +282,6 @@ public final class BatchRuntime implements AutoCloseable {
   /** Frees what the stage's tasks shared. Lineage may keep the stage's inputs for much longer. */
   private void finishStage(StageRuntime stage) {
     prefetchedInputs.removeStages(stage.getDefinition().getStage()::equals);
-    stage
-        .createWholeReads(ExchangeReadNode::hasSubPartitioning)
-        .values()
-        .forEach(splitter::removeExchange);
     stage.markFinished();
   }
 
@@ -302,7 +290,6 @@ public final class BatchRuntime implements AutoCloseable {
     prefetchedInputs.removeStages(condition);
     broadcasts.removeStages(condition);
     proxy.removeStages(condition);
-    splitter.removeStages(condition);
     ownedPartitions.removeStages(condition);
     stages.forEach(
         (key, stage) -> {
@@ -386,7 +373,6 @@ public final class BatchRuntime implements AutoCloseable {
         failure.getCode(),
         failure.getMessage());
     if (failure.getCode().equals(ErrorCode.LOCAL_DISK_FAILURE.name())) {
-      prefetchedInputs.deleteFiles();
       ownedPartitions.failSubscriptions("a task could not write to the disk");
     }
     reporter.reportFailure(attempt.getId(), failure);
@@ -423,7 +409,6 @@ public final class BatchRuntime implements AutoCloseable {
     startRuns(queue);
     prefetcher.startFetching(queue, services.workers().getWorkerCount());
     startRuns(queue);
-    prefetchedInputs.advanceFetches();
     attempts.values().forEach(reporter::updateStatus);
     reporter.sendReport();
   }
@@ -462,7 +447,6 @@ public final class BatchRuntime implements AutoCloseable {
       }
     }
     slots.assignSlots(queue, System.nanoTime());
-    splitter.setActiveJobs(slots.getJobIds());
     ownedPartitions.setActiveJobs(slots.getJobIds());
     services.memoryManager().setJobWeights(slots.getMemoryWeights());
     if (!isTimeSliceScheduled && slots.isContended()) {
@@ -658,7 +642,6 @@ public final class BatchRuntime implements AutoCloseable {
     broadcasts.removeStages(_ -> true);
     proxy.removeStages(_ -> true);
     prefetchedInputs.removeStages(_ -> true);
-    splitter.close();
     ownedPartitions.close();
     localReadLoop.close();
     deletionLoop.close();

@@ -59,7 +59,11 @@ final class InputPrefetcher {
       if (ownedPartitions.isOnlyOwner(attempt.listOwners(read.getKey()))) {
         continue;
       }
-      long remoteBytes = fetcher.estimateRemoteBytes(read.getValue());
+      // Owners send only the task's rows, whose size the leader has estimated.
+      long remoteBytes =
+          attempt.listOwners(read.getKey()).isEmpty()
+              ? fetcher.estimateRemoteBytes(read.getValue())
+              : -1;
       if (remoteBytes < 0) {
         long leaderEstimate = attempt.assignment.getEstimatedInputBytes();
         attempt.estimatedRemoteBytes = leaderEstimate > 0 ? leaderEstimate : -1;
@@ -203,7 +207,7 @@ final class InputPrefetcher {
       return;
     }
     ExchangeInput prefetchedInput =
-        attempt.isTask() ? prefetchedInputs.takeInput(attempt.getId(), nodeIndex, read) : null;
+        attempt.isTask() ? prefetchedInputs.takeInput(attempt.getId(), nodeIndex) : null;
     if (prefetchedInput != null) {
       attempt.ownedInputs.put(nodeIndex, prefetchedInput);
       return;

@@ -1,10 +1,8 @@
 package dev.keelson.worker.batch;
 
-import com.google.protobuf.ByteString;
 import dev.keelson.protocol.control.AttemptId;
 import dev.keelson.protocol.control.Prefetch;
 import dev.keelson.protocol.control.StageKey;
-import dev.keelson.protocol.shuffle.SliceRead;
 import dev.keelson.worker.shuffle.ExchangeInput;
 import dev.keelson.worker.shuffle.ShuffleFetcher;
 import java.util.HashMap;
@@ -26,24 +24,18 @@ final class PrefetchedInputs {
 
   private final ShuffleFetcher fetcher;
   private final Map<InputKey, Entry> entries = new HashMap<>();
-  private final PrefetchedRanges ranges;
   private long estimatedBytes;
 
   PrefetchedInputs(ShuffleFetcher fetcher) {
     this.fetcher = fetcher;
-    this.ranges = new PrefetchedRanges(fetcher);
   }
 
   /** Starts to fetch the task's available maps, unless its complete input would not fit. */
   void startPrefetch(StageRuntime stage, Prefetch prefetch) {
     stage
-        .createSliceReads(prefetch.getTask(), ByteString.EMPTY)
+        .createSliceReads(prefetch.getTask())
         .forEach(
             (nodeIndex, read) -> {
-              if (read.hasSubPartitioning()) {
-                ranges.addRead(prefetch, nodeIndex, read);
-                return;
-              }
               InputKey key = new InputKey(prefetch.getStage(), prefetch.getTaskIndex(), nodeIndex);
               long byteCount = fetcher.estimateRemoteBytes(read);
               if (!entries.containsKey(key) && byteCount >= 0 && hasMemory(byteCount)) {
@@ -57,25 +49,16 @@ final class PrefetchedInputs {
             });
   }
 
-  void advanceFetches() {
-    ranges.advanceFetches();
-  }
-
-  /** Frees the disk space of all prefetches. */
-  void deleteFiles() {
-    ranges.removeStages(_ -> true);
-  }
-
   boolean containsInput(AttemptId attempt, int nodeIndex) {
     return entries.containsKey(new InputKey(attempt.getStage(), attempt.getTaskIndex(), nodeIndex));
   }
 
   /** Returns the prefetched input of an attempt, if any, which now fetches until it is complete. */
-  @Nullable ExchangeInput takeInput(AttemptId attempt, int nodeIndex, SliceRead read) {
+  @Nullable ExchangeInput takeInput(AttemptId attempt, int nodeIndex) {
     Entry entry =
         entries.remove(new InputKey(attempt.getStage(), attempt.getTaskIndex(), nodeIndex));
     if (entry == null) {
-      return ranges.takeInput(attempt, nodeIndex, read);
+      return null;
     }
     estimatedBytes -= entry.estimatedBytes();
     if (entry.input().getState() == ExchangeInput.State.FAILED) {
@@ -87,7 +70,6 @@ final class PrefetchedInputs {
   }
 
   void removeStages(Predicate<StageKey> condition) {
-    ranges.removeStages(condition);
     entries.forEach(
         (key, entry) -> {
           if (condition.test(key.stage())) {

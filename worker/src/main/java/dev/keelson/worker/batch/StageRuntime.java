@@ -1,6 +1,5 @@
 package dev.keelson.worker.batch;
 
-import com.google.protobuf.ByteString;
 import dev.keelson.execution.join.SharedJoinBuilds;
 import dev.keelson.execution.memory.MemoryManager;
 import dev.keelson.protocol.control.InputStage;
@@ -16,7 +15,6 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** What the tasks of one stage share on this worker. Belongs to the event loop. */
@@ -120,12 +118,8 @@ final class StageRuntime {
     }
   }
 
-  /**
-   * Returns the reads of the task's slices, by the index of their exchange-read node.
-   *
-   * @param unneededSubPartitions those of the task's {@code Assignment}
-   */
-  Map<Integer, SliceRead> createSliceReads(Task task, ByteString unneededSubPartitions) {
+  /** Returns the reads of the task's slices, by the index of their exchange-read node. */
+  Map<Integer, SliceRead> createSliceReads(Task task) {
     Map<Integer, SliceRead> reads = new HashMap<>();
     for (ExchangeSlice slice : task.getSlicesList()) {
       SliceRead.Builder read =
@@ -137,42 +131,21 @@ final class StageRuntime {
       ExchangeReadNode node =
           definition.getFragment().getNodes(slice.getNodeIndex()).getExchangeRead();
       if (node.hasSubPartitioning()) {
-        // A reader can drop a map that a split repeats, so copies need no further round.
+        // A large output is a group of its own, so a reader can drop one that it gets twice.
         read.setSubPartitioning(node.getSubPartitioning())
             .setIncludesCopies(true)
-            .setIsDivided(true)
-            .setUnneededSubPartitions(unneededSubPartitions);
-        coarsenRead(read);
+            .setIsDivided(true);
       }
       reads.put(slice.getNodeIndex(), read.build());
     }
     return reads;
   }
 
-  /** Changes {@code read} to the sub-partitions that are fetched, if the task splits those. */
-  private static void coarsenRead(SliceRead.Builder read) {
-    int fetchedCount = read.getSubPartitioning().getFetchedSubPartitionCount();
-    if (fetchedCount > 0) {
-      int width = read.getSubPartitioning().getSubPartitionCount() / fetchedCount;
-      read.setPartitionStart(read.getPartitionStart() / width)
-          .setPartitionEnd(read.getPartitionEnd() / width)
-          .clearUnneededSubPartitions()
-          .getSubPartitioningBuilder()
-          .setSubPartitionCount(fetchedCount)
-          .clearFetchedSubPartitionCount();
-    }
-  }
-
   /** Returns the reads of the stage's broadcasts, by the index of their exchange-read node. */
   Map<Integer, SliceRead> createBroadcastReads() {
-    return createWholeReads(ExchangeReadNode::getIsBroadcast);
-  }
-
-  /** Returns reads of the whole exchanges of the nodes that satisfy {@code condition}. */
-  Map<Integer, SliceRead> createWholeReads(Predicate<ExchangeReadNode> condition) {
     Map<Integer, SliceRead> reads = new HashMap<>();
     for (int index = 0; index < definition.getFragment().getNodesCount(); index++) {
-      if (condition.test(definition.getFragment().getNodes(index).getExchangeRead())) {
+      if (definition.getFragment().getNodes(index).getExchangeRead().getIsBroadcast()) {
         reads.put(index, createExchangeRead(index).build());
       }
     }

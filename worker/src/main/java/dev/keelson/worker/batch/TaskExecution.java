@@ -42,8 +42,8 @@ import dev.keelson.worker.shuffle.ExchangeWriter;
 import dev.keelson.worker.shuffle.MapOutput;
 import dev.keelson.worker.shuffle.OutputFileWriter;
 import dev.keelson.worker.shuffle.OutputStore;
-import dev.keelson.worker.shuffle.RangeSplitter;
 import dev.keelson.worker.stream.BackfillTask;
+import dev.keelson.worker.shuffle.push.RangeSplitter;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -267,16 +267,7 @@ final class TaskExecution implements AttemptBody {
             if (file != null) {
               file.setSubPartition(subPartition);
             }
-            return (nodeIndex, output) -> {
-              if (getSubPartitioning(nodeIndex).getFetchedSubPartitionCount() > 0
-                  && inputs.containsKey(nodeIndex)) {
-                rangeSplitters
-                    .computeIfAbsent(nodeIndex, this::createRangeSplitter)
-                    .readSubPartition(subPartition, output);
-              } else {
-                readLeaf(runner, nodeIndex, passIndex, output);
-              }
-            };
+            return (nodeIndex, output) -> readLeaf(runner, nodeIndex, passIndex, output);
           });
     } finally {
       rangeSplitters.values().forEach(RangeSplitter::close);
@@ -287,13 +278,23 @@ final class TaskExecution implements AttemptBody {
     return stage.getFragment().getNodes(nodeIndex).getExchangeRead().getSubPartitioning();
   }
 
-  private RangeSplitter createRangeSplitter(int nodeIndex) {
-    return new RangeSplitter(
-        requireNonNull(inputs.get(nodeIndex)),
-        getSubPartitioning(nodeIndex),
-        services.temporaryDirectory(),
-        services.memoryManager().getSlotShareBytes() / SPLIT_MEMORY_DIVISOR,
-        requireNonNull(context)::checkCancellation);
+  /** Reads the rows of one pass. The first pass splits what the sources have sent unsplit. */
+  private void readPass(int nodeIndex, ExchangeInput input, int passIndex, BatchConsumer output) {
+    SliceRead read = requireNonNull(sliceReads.get(nodeIndex));
+    input.readPartition(read.getPartitionStart() + passIndex, output);
+    if (input.getUnsplitData().getRowCount() == 0) {
+      return;
+    }
+    RangeSplitter splitter = rangeSplitters.get(nodeIndex);
+    if (splitter == null) {
+      splitter = new RangeSplitter(read, services.temporaryDirectory());
+      rangeSplitters.put(nodeIndex, splitter);
+      splitter.splitRows(
+          input.getUnsplitData(),
+          services.memoryManager().getSlotShareBytes() / SPLIT_MEMORY_DIVISOR,
+          requireNonNull(context)::checkCancellation);
+    }
+    splitter.readSubPartition(read.getPartitionStart() + passIndex, output);
   }
 
   private void completeSinks(TaskContext taskContext) {
@@ -385,8 +386,7 @@ final class TaskExecution implements AttemptBody {
     if (node.hasScan()) {
       readSplits(nodeIndex, node.getScan(), runner.listScanConditions(nodeIndex), output);
     } else if (input != null && input.isDivided()) {
-      input.readPartition(
-          requireNonNull(sliceReads.get(nodeIndex)).getPartitionStart() + passIndex, output);
+      readPass(nodeIndex, input, passIndex, output);
     } else if (input != null) {
       input.readRows(output);
     }

@@ -36,8 +36,7 @@ public final class BlockReader implements Chunk.PieceConsumer {
    *
    * @throws InvalidInputException if a file is unreadable, or a checksum or the row count is wrong
    */
-  static void decodeRows(SliceData data, BatchConsumer consumer) {
-    BatchConsumer output = data.filterDuplicates(consumer);
+  public static void decodeRows(SliceData data, BatchConsumer output) {
     BatchDecoder decoder =
         BatchDecoder.forConsumer(
             (int) Math.min(data.getRowCount(), RowBatch.TARGET_ROW_COUNT), output);

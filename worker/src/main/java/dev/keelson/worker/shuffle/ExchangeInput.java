@@ -49,11 +49,11 @@ public final class ExchangeInput {
   final BitSet missingMaps = new BitSet();
   final SliceData data = new SliceData();
 
-  /** The maps of which a source has sent the whole partition, because it could not split that. */
+  /** For a range of sub-partitions: the maps of which a source has sent the whole partition. */
   private final SliceData unsplitData = new SliceData();
 
-  /** This worker's own splits that the input refers to, until it is closed. */
-  final List<RetainedData> localSplits = new ArrayList<>();
+  /** This worker's own runs that the input refers to, until it is closed. */
+  final List<RetainedData> localRuns = new ArrayList<>();
 
   /** The id of the unanswered read on each peer that has one. */
   final Map<Peer, Long> pendingReads = new HashMap<>();
@@ -165,7 +165,7 @@ public final class ExchangeInput {
   }
 
   public long getByteCount() {
-    return data.getByteCount();
+    return data.getByteCount() + unsplitData.getByteCount();
   }
 
   public List<Integer> getFirstMissingMaps() {
@@ -215,29 +215,17 @@ public final class ExchangeInput {
     return slice.getIsDivided();
   }
 
-  /** Like {@link #readRows}, for one partition of a divided input. */
+  /**
+   * Like {@link #readRows}, for one partition of a divided input. It omits the rows of {@link
+   * #getUnsplitData}.
+   */
   public void readPartition(int partition, BatchConsumer output) {
-    if (!pieces.isEmpty()) {
-      // Only the pieces know their unsplit maps, and the rows that they have twice.
-      pieces.forEach(piece -> piece.readPartition(partition, output));
-      return;
-    }
     decodeRows(data.selectRows(partition - slice.getPartitionStart()), output);
-    if (unsplitData.getRowCount() > 0) {
-      decodeRows(unsplitData, new SubPartitioner(slice).createFilter(partition, output));
-    }
   }
 
-  /** Returns whether some blocks have rows that {@link #readPartition} drops. */
-  boolean hasSurplusRows() {
-    return data.hasDuplicateRows()
-        || unsplitData.getRowCount() > 0
-        || pieces.stream().anyMatch(ExchangeInput::hasSurplusRows);
-  }
-
-  /** Returns the blocks of one partition of a divided input that has no surplus rows. */
-  SliceData selectBlocks(int partition) {
-    return data.selectRows(partition - slice.getPartitionStart());
+  /** Returns the rows from which the task of a range has to select its sub-partitions itself. */
+  public SliceData getUnsplitData() {
+    return unsplitData;
   }
 
   /** Returns the mean size of what one task reads. */

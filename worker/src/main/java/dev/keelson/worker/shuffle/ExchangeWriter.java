@@ -28,15 +28,6 @@ public final class ExchangeWriter implements Operator {
   private static final int MIN_UNMERGED_ROW_COUNT = 1024;
   private static final int MAX_RUN_BYTES = 64 << 20;
 
-  // A run of sub-partitions may be larger, since a second pass costs more than its cache misses.
-  // See journal/merged-pull.md.
-  private static final int TARGET_SUB_PARTITION_BLOCK_ROW_COUNT = 512;
-  private static final int SUB_PARTITION_RUN_FACTOR = 4;
-  private static final int SUB_PARTITION_RUN_BYTES_FACTOR = 8;
-
-  /** An output with fewer rows per sub-partition keeps only its partitions apart. */
-  private static final int MIN_SUB_PARTITION_ROW_COUNT = 8;
-
   private static final int TARGET_PARTITION_BYTES = 64 << 10;
   private static final int MIN_SEGMENT_BYTES = 1 << 20;
   private static final int MAX_SEGMENT_BYTES = 64 << 20;
@@ -46,9 +37,7 @@ public final class ExchangeWriter implements Operator {
 
   private final int nodeIndex;
   private final int partitionCount;
-  private final int subPartitionCount;
   private final int runRowCount;
-  private final long maxRunBytes;
   private final int[] hashColumns;
   private final boolean hasPartitionColumn;
   private final int storedColumnCount;
@@ -83,10 +72,13 @@ public final class ExchangeWriter implements Operator {
       MemoryReservation reservation) {
     this.nodeIndex = nodeIndex;
     this.partitionCount = node.getPartitionCount();
-    this.subPartitionCount = Math.max(1, node.getSubPartitionCount());
-    this.runRowCount = computeRunRowCount(partitionCount, subPartitionCount);
-    this.maxRunBytes =
-        (long) MAX_RUN_BYTES * (subPartitionCount > 1 ? SUB_PARTITION_RUN_BYTES_FACTOR : 1);
+    this.runRowCount =
+        partitionCount == 1
+            ? MIN_UNMERGED_ROW_COUNT
+            : Math.clamp(
+                (long) partitionCount * TARGET_BLOCK_ROW_COUNT,
+                MIN_RUN_ROW_COUNT,
+                MAX_RUN_ROW_COUNT);
     this.hashColumns = node.getHashColumnsList().stream().mapToInt(Integer::intValue).toArray();
     this.hasPartitionColumn = node.getHasPartitionColumn();
     this.storedColumnCount = inputTypes.size() - (hasPartitionColumn ? 1 : 0);
@@ -97,27 +89,14 @@ public final class ExchangeWriter implements Operator {
         inputTypes.stream().limit(storedColumnCount).map(DataType::getLayout).toList();
     this.scatterer =
         new RowScatterer(
-            partitionCount * subPartitionCount == 1
+            partitionCount == 1
                 ? RowPacker.forOrderedBlocks(layouts)
                 : RowPacker.forBlocks(layouts),
-            partitionCount * subPartitionCount);
-    this.segment = new SegmentBuffer(nodeIndex, partitionCount, subPartitionCount, file);
+            partitionCount);
+    this.segment = new SegmentBuffer(nodeIndex, partitionCount, file);
     this.partitionRowCounts = new long[partitionCount];
     this.boundsSampler = new BoundsSampler(inputTypes.subList(0, storedColumnCount));
     reservation.setRevocationHandler(this::releaseMemory);
-  }
-
-  private static int computeRunRowCount(int partitionCount, int subPartitionCount) {
-    if (subPartitionCount > 1) {
-      return Math.clamp(
-          (long) partitionCount * subPartitionCount * TARGET_SUB_PARTITION_BLOCK_ROW_COUNT,
-          MIN_RUN_ROW_COUNT,
-          SUB_PARTITION_RUN_FACTOR * MAX_RUN_ROW_COUNT);
-    }
-    return partitionCount == 1
-        ? MIN_UNMERGED_ROW_COUNT
-        : Math.clamp(
-            (long) partitionCount * TARGET_BLOCK_ROW_COUNT, MIN_RUN_ROW_COUNT, MAX_RUN_ROW_COUNT);
   }
 
   @Override
@@ -137,7 +116,7 @@ public final class ExchangeWriter implements Operator {
   private boolean canDefer(RowBatch batch) {
     return hashColumns.length > 0
         && batch.getRowCount() > 0
-        && partitionCount * subPartitionCount > 1
+        && partitionCount > 1
         && batch.getRetainedBytes()
                 + deferredBatches.stream().mapToLong(RowBatch::getRetainedBytes).sum()
             <= UNRESERVED_BYTES;
@@ -154,7 +133,7 @@ public final class ExchangeWriter implements Operator {
     long runBytes = scatterer.getRetainedBytes();
     if (!tryReserve(runBytes + segment.getRetainedBytes())) {
       releaseMemory();
-    } else if (runBytes >= maxRunBytes || scatterer.getRowCount() >= runRowCount) {
+    } else if (runBytes >= MAX_RUN_BYTES || scatterer.getRowCount() >= runRowCount) {
       flushRun();
     }
   }
@@ -185,17 +164,17 @@ public final class ExchangeWriter implements Operator {
     int count = batch.getRowCount();
     if (partitions.length < count) {
       partitions = new int[count + count / 8];
-      hashes = new long[partitionCount * subPartitionCount > 1 ? partitions.length : 0];
+      hashes = new long[partitionCount > 1 ? partitions.length : 0];
     }
     if (hasPartitionColumn) {
       long[] values = batch.getLongColumn(storedColumnCount).getValues();
       for (int row = 0; row < count; row++) {
         partitions[row] = (int) values[row];
       }
-    } else if (partitionCount * subPartitionCount > 1) {
+    } else if (partitionCount > 1) {
       RowHasher.hashRows(batch, hashColumns, hashes);
       for (int row = 0; row < count; row++) {
-        partitions[row] = RowHasher.getPartition(hashes[row], partitionCount * subPartitionCount);
+        partitions[row] = RowHasher.getPartition(hashes[row], partitionCount);
       }
     }
     return partitions;
@@ -207,9 +186,7 @@ public final class ExchangeWriter implements Operator {
     }
     maxSegmentBytes += scatterer.getRetainedBytes();
     segment.addRun(sortRows());
-    long targetBytes =
-        Math.max(
-            MIN_SEGMENT_BYTES, (long) partitionCount * subPartitionCount * TARGET_PARTITION_BYTES);
+    long targetBytes = Math.max(MIN_SEGMENT_BYTES, (long) partitionCount * TARGET_PARTITION_BYTES);
     if (segment.getEstimatedBytes() >= targetBytes
         || segment.getRetainedBytes() >= MAX_SEGMENT_BYTES
         || maxSegmentBytes > Integer.MAX_VALUE / 4) {
@@ -220,9 +197,7 @@ public final class ExchangeWriter implements Operator {
   private PartitionedRows sortRows() {
     PartitionedRows rows = scatterer.sortRows();
     for (int partition = 0; partition < partitionCount; partition++) {
-      partitionRowCounts[partition] +=
-          rows.getStartRow((partition + 1) * subPartitionCount)
-              - rows.getStartRow(partition * subPartitionCount);
+      partitionRowCounts[partition] += rows.getRowCount(partition);
     }
     return rows;
   }
@@ -236,7 +211,7 @@ public final class ExchangeWriter implements Operator {
 
   @Override
   public void finishPass() {
-    if (partitionCount * subPartitionCount == 1) {
+    if (partitionCount == 1) {
       flushRun();
       writeSegment();
     }
@@ -250,15 +225,9 @@ public final class ExchangeWriter implements Operator {
         && bufferedRowCount == rowCount
         && PartitionGrouping.isWorthGrouping(
             partitionCount, bufferedRowCount, scatterer.getRetainedBytes())) {
-      try (PartitionedRows rows = sortRows().mergePartitions(subPartitionCount)) {
+      try (PartitionedRows rows = sortRows()) {
         groupedBytes = PartitionGrouping.writeSegment(nodeIndex, rows, file);
       }
-    } else if (subPartitionCount > 1
-        && bufferedRowCount == rowCount
-        && rowCount < (long) MIN_SUB_PARTITION_ROW_COUNT * partitionCount * subPartitionCount) {
-      segment.mergeSubPartitions();
-      segment.addRun(sortRows().mergePartitions(subPartitionCount));
-      segment.writeSegment();
     } else {
       flushRun();
       // An exchange without rows gets a segment too, so that empty differs from missing.

@@ -2,6 +2,7 @@ package dev.keelson.worker.shuffle;
 
 import dev.keelson.protocol.control.Assignment;
 import dev.keelson.protocol.control.AttemptResult;
+import dev.keelson.protocol.plan.SubPartitioning;
 import dev.keelson.protocol.shuffle.OutputFooter;
 import dev.keelson.protocol.shuffle.SliceRead;
 import java.io.IOException;
@@ -109,24 +110,13 @@ public final class MapOutput {
     }
   }
 
-  /** Returns the sub-partitions per partition that this output of a shuffle keeps apart. */
-  int getSubPartitionCount(int nodeIndex) {
-    return getSegments(nodeIndex).stream().mapToInt(Segment::getSubPartitionCount).min().orElse(1);
-  }
-
-  /** Appends the sub-partitions {@code [start, end)}, which need no split for {@code read}. */
-  void appendSubPartitions(SliceRead read, int start, int end, SliceData target) {
-    int count = read.getSubPartitioning().getSubPartitionCount();
-    int storedWidth = read.getSubPartitioning().getStoredSubPartitionCount() / count;
+  /** Appends one sub-partition of a stored view, which needs no split for {@code read}. */
+  void appendSubPartition(SliceRead read, int subPartition, SliceData target) {
+    SubPartitioning partitioning = read.getSubPartitioning();
+    int width = partitioning.getStoredSubPartitionCount() / partitioning.getSubPartitionCount();
     for (Segment segment : segments) {
-      if (segment.getNodeIndex() != read.getNodeIndex()) {
-        continue;
-      }
-      if (storedWidth == 0) {
-        int width = segment.getSubPartitionCount() / count;
-        segment.appendSubPartitions(start * width, end * width, target);
-      } else if (segment.getSubPartition() / storedWidth >= start
-          && segment.getSubPartition() / storedWidth < end) {
+      if (segment.getNodeIndex() == read.getNodeIndex()
+          && segment.getSubPartition() / width == subPartition) {
         segment.appendPartitions(0, 1, target);
       }
     }
@@ -151,7 +141,7 @@ public final class MapOutput {
     OutputFiles.readFooter(content);
     SliceData data = new SliceData();
     for (Segment segment : segments) {
-      segment.verifyIndex();
+      segment.readIndex(0, segment.getPartitionCount());
       segment.appendPartitions(0, segment.getPartitionCount(), data);
     }
     BlockReader.verifyRows(data);

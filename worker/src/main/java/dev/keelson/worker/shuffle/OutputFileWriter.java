@@ -62,17 +62,9 @@ public final class OutputFileWriter implements AutoCloseable {
 
   /** Appends the index of the bytes that were appended since the previous segment. */
   void finishSegment(int nodeIndex, SegmentIndex index) {
-    finishSegment(nodeIndex, index, 1);
-  }
-
-  /** Finishes a segment whose index has {@code subPartitionCount} entries per partition. */
-  void finishSegment(int nodeIndex, SegmentIndex index, int subPartitionCount) {
     byte[] pages = index.encodePages();
     appendBytes(pages, 0, pages.length);
     OutputFooter.Segment.Builder segment = index.describeSegment(nodeIndex);
-    if (subPartitionCount > 1) {
-      segment.setSubPartitionCount(subPartitionCount);
-    }
     footer.addSegments(
         segment.setSubPartition(segment.getPartitionCount() == 1 ? subPartition : 0));
     cacheEntries.add(indexCache.addIndex(index));

@@ -1,10 +1,7 @@
 package dev.keelson.worker.shuffle;
 
-import dev.keelson.protocol.plan.SubPartitioning;
 import dev.keelson.protocol.shuffle.SliceRead;
-import dev.keelson.worker.shuffle.pull.FilePrefetcher;
 import java.util.ArrayList;
-import java.util.IntSummaryStatistics;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -18,19 +15,11 @@ final class OutputSelection {
   private final PartitionMerger.@Nullable SegmentSet groupedSegments;
   private final List<Segment> ungroupedSegments = new ArrayList<>();
   private final int[] groupedMapIndexes;
-  private final int nodeIndex;
-  // The fewest and the most sub-partitions per partition that an output keeps apart.
-  private final IntSummaryStatistics subPartitionCounts;
   private long byteCount;
   private int partitionCount = 1;
 
   OutputSelection(List<MapOutput> outputs, int nodeIndex) {
     this.outputs = outputs;
-    this.nodeIndex = nodeIndex;
-    this.subPartitionCounts =
-        outputs.stream()
-            .mapToInt(output -> output.getSubPartitionCount(nodeIndex))
-            .summaryStatistics();
     List<Segment> segments = new ArrayList<>();
     List<MapOutput> groupedOutputs = new ArrayList<>();
     for (MapOutput output : outputs) {
@@ -55,38 +44,6 @@ final class OutputSelection {
     return outputs;
   }
 
-  /** Returns whether some output is not divided finely enough for {@code read}. */
-  boolean needsSplit(SliceRead read) {
-    return SubPartitioner.needsSplit(read)
-        && subPartitionCounts.getMin() < read.getSubPartitioning().getSubPartitionCount();
-  }
-
-  /** Returns the outputs that need a split for {@code read}, or those that need none. */
-  OutputSelection filterOutputs(SliceRead read, boolean needsSplit) {
-    int count = read.getSubPartitioning().getSubPartitionCount();
-    if (needsSplit ? subPartitionCounts.getMax() < count : !needsSplit(read)) {
-      return this;
-    }
-    return new OutputSelection(
-        outputs.stream()
-            .filter(output -> (output.getSubPartitionCount(nodeIndex) < count) == needsSplit)
-            .toList(),
-        nodeIndex);
-  }
-
-  /** Starts to load the sub-partitions of {@code read}, which need no split, from the disk. */
-  void prefetchSubPartitions(SliceRead read) {
-    SliceData data = new SliceData();
-    for (MapOutput output : outputs) {
-      output.appendSubPartitions(read, read.getPartitionStart(), read.getPartitionEnd(), data);
-    }
-    for (Chunk chunk : data.getChunks()) {
-      if (chunk instanceof Chunk.InFile(SharedFile file, long position, long length)) {
-        FilePrefetcher.prefetchRange(file.getPath(), position, length);
-      }
-    }
-  }
-
   boolean needsDiskAccess(SliceRead read) {
     return groupedSegments != null
         || ungroupedSegments.stream()
@@ -98,13 +55,7 @@ final class OutputSelection {
   /** Returns the mean size that one map contributes to the partitions of {@code read}. */
   long estimateMapBytes(SliceRead read) {
     if (read.hasSubPartitioning()) {
-      long unsplitBytes = estimateMapBytes(SubPartitioner.createUnsplitRead(read));
-      SubPartitioning partitioning = read.getSubPartitioning();
-      return partitioning.getStoredSubPartitionCount() > 0
-          ? unsplitBytes
-          : unsplitBytes
-              * (read.getPartitionEnd() - read.getPartitionStart())
-              / partitioning.getSubPartitionCount();
+      return estimateMapBytes(SubPartitioner.createUnsplitRead(read));
     }
     int readPartitionCount =
         Math.min(read.getPartitionEnd(), partitionCount) - read.getPartitionStart();
@@ -130,7 +81,7 @@ final class OutputSelection {
     for (MapOutput output : ungroupedOutputs) {
       for (int index = read.getPartitionStart(); index < read.getPartitionEnd(); index++) {
         if (read.hasSubPartitioning()) {
-          output.appendSubPartitions(read, index, index + 1, data);
+          output.appendSubPartition(read, index, data);
         } else {
           output.appendPartitions(read.getNodeIndex(), index, index + 1, data);
         }

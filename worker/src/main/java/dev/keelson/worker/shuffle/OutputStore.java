@@ -5,7 +5,6 @@ import dev.keelson.protocol.control.AttemptId;
 import dev.keelson.protocol.control.AttemptResult;
 import dev.keelson.protocol.control.StageKey;
 import dev.keelson.protocol.shuffle.SliceRead;
-import dev.keelson.worker.shuffle.pull.ReadWindows;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -36,7 +35,6 @@ public final class OutputStore implements AutoCloseable {
   private final AtomicLong fileCount = new AtomicLong();
 
   private final PartitionMerger merger;
-  private final ReadWindows readWindows = new ReadWindows();
   private final IndexCache indexCache;
   private final WriteBufferPool writeBuffers;
   private final Map<StageKey, PackFile> packs = new ConcurrentHashMap<>();
@@ -184,19 +182,11 @@ public final class OutputStore implements AutoCloseable {
     if (read.getVerifiesChecksums()) {
       deleteCorruptOutputs(read);
     }
-    // An output that needs a split may have been added since the caller's check. The reader finds
-    // its map missing and asks again.
-    return selectData(read, selectOutputs(read).filterOutputs(read, false));
-  }
-
-  SliceData selectData(SliceRead read, OutputSelection selection) {
     try {
-      if (SubPartitioner.needsSplit(read) && !selection.getOutputs().isEmpty()) {
-        readWindows
-            .claimWindows(read, selection.estimateMapBytes(read))
-            .forEach(selection::prefetchSubPartitions);
-      }
-      return selection.selectData(read, merger);
+      return selectOutputs(read)
+          .selectData(
+              SubPartitioner.needsSplit(read) ? SubPartitioner.createUnsplitRead(read) : read,
+              merger);
     } catch (InvalidInputException e) {
       // The reader finds its maps missing and asks again.
       deleteCorruptOutputs(read);
@@ -204,15 +194,9 @@ public final class OutputStore implements AutoCloseable {
     }
   }
 
-  /** Returns whether only the {@link PartitionSplitter} can answer {@code read} completely. */
-  boolean needsSplit(SliceRead read) {
-    return SubPartitioner.needsSplit(read) && selectOutputs(read).needsSplit(read);
-  }
-
   /** Returns whether {@link #selectData} would read files. */
   boolean needsDiskAccess(SliceRead read) {
     return read.getVerifiesChecksums()
-        || SubPartitioner.needsSplit(read)
         || selectOutputs(read).needsDiskAccess(SubPartitioner.createUnsplitRead(read));
   }
 

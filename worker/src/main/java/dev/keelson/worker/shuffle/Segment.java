@@ -37,17 +37,7 @@ final class Segment {
   }
 
   int getPartitionCount() {
-    return description.getPartitionCount() / getSubPartitionCount();
-  }
-
-  /** Returns the sub-partitions per partition that the segment of a shuffle keeps apart. */
-  int getSubPartitionCount() {
-    return Math.max(1, description.getSubPartitionCount());
-  }
-
-  /** Returns the position in the index, which counts sub-partitions, of {@code partition}. */
-  private int toIndexPosition(int partition) {
-    return Math.min(partition, getPartitionCount()) * getSubPartitionCount();
+    return description.getPartitionCount();
   }
 
   int getSubPartition() {
@@ -78,8 +68,7 @@ final class Segment {
 
   /** Returns whether {@link #appendPartitions} may have to read the file. */
   boolean needsDiskAccess(int start, int end) {
-    return !isWholeSegment(start, end)
-        && findCachedIndex(toIndexPosition(start), toIndexPosition(end)) == null;
+    return !isWholeSegment(start, end) && findCachedIndex(start, end) == null;
   }
 
   void evictIndex() {
@@ -96,19 +85,9 @@ final class Segment {
     if (isWholeSegment(start, end)) {
       appendRange(0, getByteCount(), getRowCount(), target);
     } else {
-      appendSubPartitions(toIndexPosition(start), toIndexPosition(end), target);
+      SegmentIndex index = getIndex(start, end);
+      appendEntries(index, index.findEntry(start), index.findEntry(end), target);
     }
-  }
-
-  /** Appends the sub-partitions {@code [start, end)}, counted over all partitions. */
-  void appendSubPartitions(int start, int end, SliceData target) {
-    SegmentIndex index = getIndex(start, end);
-    appendEntries(index, index.findEntry(start), index.findEntry(end), target);
-  }
-
-  /** Throws {@link InvalidInputException} unless the whole index is intact. */
-  void verifyIndex() {
-    readIndex(0, description.getPartitionCount());
   }
 
   /** Appends the entries {@code [start, end)} of {@code index} to {@code target}. */
@@ -162,8 +141,7 @@ final class Segment {
 
   private int findPage(int partition) {
     if (!isGrouped()) {
-      return Math.min(partition, description.getPartitionCount() - 1)
-          / SegmentIndex.PAGE_ENTRY_COUNT;
+      return Math.min(partition, getPartitionCount() - 1) / SegmentIndex.PAGE_ENTRY_COUNT;
     }
     int index = Collections.binarySearch(description.getPagePartitionStartsList(), partition);
     return index >= 0 ? index : -index - 2;
@@ -176,8 +154,7 @@ final class Segment {
   private @Nullable SegmentIndex findCachedIndex(int start, int end) {
     IndexCache.Entry entry = cacheEntry;
     SegmentIndex index = entry == null ? null : entry.findIndex();
-    return index != null
-            && index.coversPartitions(start, Math.min(end, description.getPartitionCount()))
+    return index != null && index.coversPartitions(start, Math.min(end, getPartitionCount()))
         ? index
         : null;
   }

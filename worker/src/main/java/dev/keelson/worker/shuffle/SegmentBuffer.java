@@ -12,7 +12,6 @@ import java.util.List;
 final class SegmentBuffer {
   private final int nodeIndex;
   private final int partitionCount;
-  private int subPartitionCount;
   private final OutputFileWriter file;
   private final List<PartitionedRows> runs = new ArrayList<>();
   private PackedBlockEncoder encoder = new PackedBlockEncoder();
@@ -21,8 +20,7 @@ final class SegmentBuffer {
   private long retainedBytes;
   private long writtenBytes;
 
-  SegmentBuffer(int nodeIndex, int partitionCount, int subPartitionCount, OutputFileWriter file) {
-    this.subPartitionCount = subPartitionCount;
+  SegmentBuffer(int nodeIndex, int partitionCount, OutputFileWriter file) {
     this.nodeIndex = nodeIndex;
     this.partitionCount = partitionCount;
     this.file = file;
@@ -53,17 +51,11 @@ final class SegmentBuffer {
     retainedBytes += run.getRetainedBytes();
   }
 
-  /** Makes the segments keep only partitions apart. No run must have been added. */
-  void mergeSubPartitions() {
-    subPartitionCount = 1;
-  }
-
   void writeSegment() {
-    int entryCount = partitionCount * subPartitionCount;
-    int[] byteOffsets = new int[entryCount + 1];
-    int[] rowOffsets = new int[entryCount + 1];
+    int[] byteOffsets = new int[partitionCount + 1];
+    int[] rowOffsets = new int[partitionCount + 1];
     PackedBlockEncoder.BlockConsumer output = (bytes, length) -> file.appendBytes(bytes, 0, length);
-    for (int partition = 0; partition < entryCount; partition++) {
+    for (int partition = 0; partition < partitionCount; partition++) {
       long endByte = byteOffsets[partition];
       for (PartitionedRows run : runs) {
         endByte += encoder.writeBlocks(run, partition, partition + 1, output);
@@ -71,9 +63,8 @@ final class SegmentBuffer {
       }
       byteOffsets[partition + 1] = Math.toIntExact(endByte);
     }
-    file.finishSegment(
-        nodeIndex, new SegmentIndex(null, byteOffsets, rowOffsets), subPartitionCount);
-    writtenBytes += byteOffsets[entryCount];
+    file.finishSegment(nodeIndex, new SegmentIndex(null, byteOffsets, rowOffsets));
+    writtenBytes += byteOffsets[partitionCount];
     removeRuns();
   }
 

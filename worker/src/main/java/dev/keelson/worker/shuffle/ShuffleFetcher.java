@@ -36,7 +36,6 @@ public final class ShuffleFetcher {
   private final WorkerServices services;
   private final OutputStore outputs;
   private final LocalOutputReader localReader;
-  private final PartitionSplitter splitter;
   private final Executor deletionExecutor;
   private final Runnable stateListener;
   private final PeerPool peers;
@@ -51,14 +50,12 @@ public final class ShuffleFetcher {
   public ShuffleFetcher(
       WorkerServices services,
       OutputStore outputs,
-      PartitionSplitter splitter,
       long memoryBudgetBytes,
       Executor readExecutor,
       Executor deletionExecutor,
       Runnable stateListener) {
     this.services = services;
     this.outputs = outputs;
-    this.splitter = splitter;
     this.localReader = new LocalOutputReader(outputs, services.eventLoop(), readExecutor);
     this.deletionExecutor = deletionExecutor;
     this.stateListener = stateListener;
@@ -186,11 +183,6 @@ public final class ShuffleFetcher {
     return openInput(slice, plan);
   }
 
-  /** As {@link #openInput}, but uses none of the memory for fetched input. */
-  public ExchangeInput openInputOnDisk(SliceRead slice) {
-    return openInput(slice, new FetchPlan(List.of(), null), new AtomicLong(), null);
-  }
-
   /** Makes a prefetched input behave as one from {@link #openInput}. */
   public void finishPrefetch(ExchangeInput input) {
     input.plan.setMode(FetchPlan.Mode.UNTIL_COMPLETE);
@@ -210,7 +202,8 @@ public final class ShuffleFetcher {
       SliceRead slice, RetainedData localRuns, List<String> ownerIds) {
     ExchangeInput input = createInput(slice, new FetchPlan(List.of(), null), availableMemoryBytes);
     input.proxyRole = ProxyRole.READER;
-    addLocalSplit(input, localRuns);
+    input.localRuns.add(localRuns);
+    addAnswer(input, localRuns.data(), List.of(services.workerId()));
     sendReads(input, new FetchPlan.Round(ownerIds, slice.toBuilder().setReadsRuns(true).build()));
     advanceInput(input);
     return input;
@@ -301,7 +294,7 @@ public final class ShuffleFetcher {
       if (input.pieces.isEmpty()) {
         input.chunkStore.closeStore(deletionExecutor);
       }
-      input.localSplits.forEach(RetainedData::releaseData);
+      input.localRuns.forEach(RetainedData::releaseData);
       input.pieces.forEach(this::closeInput);
     }
   }
@@ -368,31 +361,11 @@ public final class ShuffleFetcher {
   }
 
   private void executeRound(ExchangeInput input, FetchPlan.Round round) {
-    if (outputs.needsSplit(round.read())) {
-      // All sources split the partition at the same time.
-      sendReads(input, round);
-      awaitLocalRead(
-          input,
-          splitter
-              .readRange(round.read())
-              .whenCompleteAsync((_, _) -> {}, services.eventLoop())
-              .thenAccept(split -> addLocalSplit(input, split)));
-      return;
-    }
     CompletableFuture<SliceData> localData = localReader.readSlice(round.read());
     if (localData.isDone()) {
       continueRound(input, round, localData.join());
     } else {
       awaitLocalRead(input, localData.thenAccept(data -> continueRound(input, round, data)));
-    }
-  }
-
-  private void addLocalSplit(ExchangeInput input, RetainedData split) {
-    if (input.isIncomplete()) {
-      input.localSplits.add(split);
-      addAnswer(input, split.data(), List.of(services.workerId()));
-    } else {
-      split.releaseData();
     }
   }
 

@@ -38,11 +38,7 @@ public final class ShuffleServer implements ConnectionAcceptor {
   /** For smaller ranges, opening the file costs the reader more than receiving the bytes. */
   private static final long MIN_MEAN_FILE_RANGE_BYTES = 8 << 10;
 
-  /** Far below the silence after which a reader considers a source unreachable. */
-  private static final long KEEPALIVE_INTERVAL_MILLIS = 500;
-
   private final OutputStore outputs;
-  private final PartitionSplitter splitter;
   private final BroadcastCache broadcasts;
   private final ShuffleProxy proxy;
   private final Function<SliceRead, RetainedData> runReader;
@@ -52,12 +48,10 @@ public final class ShuffleServer implements ConnectionAcceptor {
 
   public ShuffleServer(
       OutputStore outputs,
-      PartitionSplitter splitter,
       BroadcastCache broadcasts,
       ShuffleProxy proxy,
       Function<SliceRead, RetainedData> runReader) {
     this.runReader = runReader;
-    this.splitter = splitter;
     this.proxy = proxy;
     this.outputs = outputs;
     this.broadcasts = broadcasts;
@@ -98,8 +92,6 @@ public final class ShuffleServer implements ConnectionAcceptor {
     private final Deque<PendingResponse> backgroundResponses = new ArrayDeque<>();
     // The responses that have ended, but whose bytes the frame in flight may still read.
     private final List<PendingResponse> endedResponses = new ArrayList<>();
-    private final Set<Long> splittingReadIds = new HashSet<>();
-    private boolean isKeepaliveScheduled;
     private int maxPayloadBytes;
     private int frameBytes;
     private boolean isSending;
@@ -123,8 +115,6 @@ public final class ShuffleServer implements ConnectionAcceptor {
           addResponseLater(read, broadcasts.relayBroadcast(read));
         } else if (read.getReadsRuns()) {
           addResponse(new PendingResponse(read, runReader.apply(read)));
-        } else if (outputs.needsSplit(read)) {
-          awaitSplit(read);
         } else {
           addResponse(new PendingResponse(read, null));
         }
@@ -143,7 +133,6 @@ public final class ShuffleServer implements ConnectionAcceptor {
     }
 
     private void cancelReads(Predicate<Long> isCancelled) {
-      splittingReadIds.removeIf(isCancelled);
       for (Deque<PendingResponse> queue : List.of(foregroundResponses, backgroundResponses)) {
         queue.removeIf(
             pending -> isCancelled.test(pending.read.getReadId()) && endedResponses.add(pending));
@@ -153,52 +142,6 @@ public final class ShuffleServer implements ConnectionAcceptor {
     private void releaseEndedResponses() {
       endedResponses.forEach(PendingResponse::releaseData);
       endedResponses.clear();
-    }
-
-    private void awaitSplit(SliceRead read) {
-      splittingReadIds.add(read.getReadId());
-      var _ =
-          splitter
-              .readRange(read)
-              // The reader finds its maps missing and asks again.
-              .exceptionally(_ -> new RetainedData(new SliceData()))
-              .thenAcceptAsync(
-                  split -> {
-                    if (splittingReadIds.remove(read.getReadId())) {
-                      // The file of a split may be deleted before a reader on this host opens it.
-                      addResponse(
-                          new PendingResponse(
-                              read.toBuilder().clearAcceptsFileRanges().build(), split));
-                      sendFrame();
-                    } else {
-                      split.releaseData();
-                    }
-                  },
-                  connection.getExecutor());
-      scheduleKeepalive();
-    }
-
-    /** Sends empty frames while reads wait for splits that advance. A hung disk stays silent. */
-    private void scheduleKeepalive() {
-      if (isKeepaliveScheduled || splittingReadIds.isEmpty()) {
-        return;
-      }
-      isKeepaliveScheduled = true;
-      long progressCount = splitter.getProgressCount();
-      Runnable sendKeepalive =
-          () -> {
-            isKeepaliveScheduled = false;
-            if (!isSending
-                && !splittingReadIds.isEmpty()
-                && splitter.getProgressCount() != progressCount) {
-              connection.send(FetchResponse.getDefaultInstance());
-            }
-            scheduleKeepalive();
-          };
-      var _ =
-          connection
-              .getExecutor()
-              .schedule(sendKeepalive, KEEPALIVE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     private void addResponseLater(SliceRead read, CompletableFuture<SliceData> futureData) {
@@ -274,12 +217,7 @@ public final class ShuffleServer implements ConnectionAcceptor {
                   ? pending.preparedData.data()
                   : outputs.selectData(pending.read);
           data.writeGroups(part);
-          // A split states the row count of each map in each sub-partition.
-          listedMapCount +=
-              data.getMapCount()
-                  * Math.max(
-                      1,
-                      part.getPartitionMapRowCountsCount() / Math.max(1, part.getMapCountsCount()));
+          listedMapCount += data.getMapCount();
           boolean sendsRanges =
               pending.read.getAcceptsFileRanges()
                   && data.hasOnlyFileRanges(MIN_MEAN_FILE_RANGE_BYTES);
@@ -314,7 +252,6 @@ public final class ShuffleServer implements ConnectionAcceptor {
       logger.debug("Cannot answer {}: {}", connection, failure.toString());
       connection.close();
       reads.forEach(outputs::deleteTruncatedOutputs);
-      reads.stream().filter(SubPartitioner::needsSplit).forEach(splitter::removePartition);
     }
   }
 }

@@ -1,17 +1,12 @@
 package dev.keelson.worker.shuffle;
 
-import com.google.protobuf.ByteString;
-import dev.keelson.columnar.BatchConsumer;
-import dev.keelson.columnar.ByteReader;
 import dev.keelson.protocol.shuffle.FetchResponse;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Collections;
 import java.util.List;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The bytes that some maps contribute to a slice, as consecutive groups. A group is one map, or
@@ -29,10 +24,6 @@ public final class SliceData {
   private int[] mapEnds = NO_INTS;
   // One range per group and partition, or none if the data is not divided.
   private final RangeEnds partitions = new RangeEnds();
-  // Parallel to `partitions` in the data of a split; see
-  // FetchResponse.Part.partition_map_row_counts.
-  private final List<ByteString> mapRowCounts = new ArrayList<>();
-  private @Nullable DuplicateRows duplicateRows;
   private int mapCount;
   private long byteCount;
   private long rowCount;
@@ -44,10 +35,6 @@ public final class SliceData {
     for (SliceData part : parts) {
       part.streamMaps().forEach(maps::set);
       result.takeMissingMaps(part, maps);
-      result.mapRowCounts.addAll(
-          part.mapRowCounts.isEmpty()
-              ? Collections.nCopies(part.partitions.getRangeCount(), ByteString.EMPTY)
-              : part.mapRowCounts);
     }
     return result;
   }
@@ -58,17 +45,6 @@ public final class SliceData {
 
   boolean isDivided() {
     return partitions.getRangeCount() > 0;
-  }
-
-  boolean hasDuplicateRows() {
-    return duplicateRows != null;
-  }
-
-  /**
-   * Returns a consumer of the decoded chunks that passes each map's rows once to {@code output}.
-   */
-  BatchConsumer filterDuplicates(BatchConsumer output) {
-    return duplicateRows == null ? output : duplicateRows.createFilter(output);
   }
 
   public int getMapCount() {
@@ -117,12 +93,6 @@ public final class SliceData {
     partitions.addEnd(byteCount, rowCount);
   }
 
-  /** As {@link #finishPartition()}, for all partitions of a split. */
-  void finishPartition(ByteString partitionMapRowCounts) {
-    finishPartition();
-    mapRowCounts.add(partitionMapRowCounts);
-  }
-
   /** Assigns the chunks and rows since the previous group to one map. */
   void finishGroup(int mapIndex) {
     reserveMaps(1);
@@ -150,9 +120,6 @@ public final class SliceData {
     for (int index = 0; index < part.getPartitionByteCountsCount(); index++) {
       partitions.addRange(part.getPartitionByteCounts(index), part.getPartitionRowCounts(index));
     }
-    if (part.getPartitionMapRowCountsCount() > 0) {
-      mapRowCounts.addAll(part.getPartitionMapRowCountsList());
-    }
   }
 
   void writeGroups(FetchResponse.Part.Builder part) {
@@ -168,7 +135,6 @@ public final class SliceData {
       part.addPartitionByteCounts(partitions.getByteCount(index))
           .addPartitionRowCounts(partitions.getRowCount(index));
     }
-    mapRowCounts.forEach(part::addPartitionMapRowCounts);
   }
 
   /** Returns whether all chunks are in this worker's files, with {@code minBytes} on average. */
@@ -189,7 +155,7 @@ public final class SliceData {
 
   /**
    * Appends each group of {@code source} whose maps are all in {@code missingMaps}, and clears
-   * their bits. A group of a split needs only one missing map.
+   * their bits.
    *
    * @return false if a group was skipped although it has a missing map
    */
@@ -206,16 +172,10 @@ public final class SliceData {
       for (int index = start; index < end; index++) {
         missingCount += missingMaps.get(source.mapIndexes[index]) ? 1 : 0;
       }
-      if (missingCount == end - start || (missingCount > 0 && source.canSeparateMaps(group))) {
-        if (missingCount < end - start) {
-          markDuplicateRows(source, group, missingMaps);
-        }
-        reserveMaps(missingCount);
+      if (missingCount == end - start) {
+        addMaps(source.mapIndexes, start, end);
         for (int index = start; index < end; index++) {
-          if (missingMaps.get(source.mapIndexes[index])) {
-            missingMaps.clear(source.mapIndexes[index]);
-            mapIndexes[mapCount++] = source.mapIndexes[index];
-          }
+          missingMaps.clear(source.mapIndexes[index]);
         }
         pendingBytes += groupBytes;
         rowCount += source.groups.getRowCount(group);
@@ -230,48 +190,6 @@ public final class SliceData {
     }
     cursor.takeBytes(pendingBytes, this::addChunk);
     return hasTakenAll;
-  }
-
-  private boolean canSeparateMaps(int group) {
-    return !mapRowCounts.isEmpty() && !mapRowCounts.get(group * getPartitionCount()).isEmpty();
-  }
-
-  /** Marks the rows of the maps that are not missing, in a group that is about to be appended. */
-  private void markDuplicateRows(SliceData source, int group, BitSet missingMaps) {
-    int width = source.getPartitionCount();
-    long row = rowCount;
-    for (ByteString encodedCounts :
-        source.mapRowCounts.subList(group * width, (group + 1) * width)) {
-      ByteReader counts = new ByteReader(encodedCounts.toByteArray());
-      for (int index = source.getMapStart(group); index < source.mapEnds[group]; index++) {
-        long endRow = row + counts.readVarint();
-        if (!missingMaps.get(source.mapIndexes[index])) {
-          getOrCreateDuplicateRows().addRows(row, endRow);
-        }
-        row = endRow;
-      }
-    }
-  }
-
-  private DuplicateRows getOrCreateDuplicateRows() {
-    if (duplicateRows == null) {
-      duplicateRows = new DuplicateRows();
-    }
-    return duplicateRows;
-  }
-
-  /** Returns each group of undivided data by itself. */
-  List<SliceData> listGroups() {
-    List<SliceData> result = new ArrayList<>();
-    ChunkCursor cursor = new ChunkCursor(chunks);
-    for (int group = 0; group < groups.getRangeCount(); group++) {
-      SliceData data = new SliceData();
-      cursor.takeBytes(groups.getByteCount(group), data::addChunk);
-      data.addRows(groups.getRowCount(group));
-      data.finishGroup(mapIndexes, getMapStart(group), mapEnds[group]);
-      result.add(data);
-    }
-    return result;
   }
 
   /**
@@ -290,9 +208,6 @@ public final class SliceData {
           if (isResultDivided) {
             int offset = group * getPartitionCount();
             result.addPartitions(this, offset + start, offset + end);
-            if (!mapRowCounts.isEmpty()) {
-              result.mapRowCounts.addAll(mapRowCounts.subList(offset + start, offset + end));
-            }
           }
         });
     return result;
@@ -315,14 +230,7 @@ public final class SliceData {
       cursor.skipBytes(startByte - position);
       position = partitions.getByteStart(offset + end);
       cursor.takeBytes(position - startByte, target::addChunk);
-      long startRow = partitions.getRowStart(offset + start);
-      long endRow = partitions.getRowStart(offset + end);
-      if (duplicateRows != null) {
-        target
-            .getOrCreateDuplicateRows()
-            .copyRows(duplicateRows, startRow, endRow, target.rowCount);
-      }
-      target.addRows(endRow - startRow);
+      target.addRows(partitions.getRowStart(offset + end) - partitions.getRowStart(offset + start));
       groupListener.accept(group);
     }
   }

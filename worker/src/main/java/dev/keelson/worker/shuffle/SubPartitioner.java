@@ -1,43 +1,33 @@
 package dev.keelson.worker.shuffle;
 
-import dev.keelson.columnar.ArrayArena;
-import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.RowHasher;
-import dev.keelson.execution.ColumnIndexes;
 import dev.keelson.protocol.plan.SubPartitioning;
 import dev.keelson.protocol.shuffle.SliceRead;
 import java.util.stream.IntStream;
 
-/** Assigns the rows of the partition of one read to its sub-partitions. Not thread-safe. */
+/** Assigns the rows of one partition to its sub-partitions. Not thread-safe. */
 public final class SubPartitioner {
-  private final int[] hashColumns;
+  private final int[] keyColumns;
   private final int totalCount;
   private final int subPartitionCount;
   private final int firstSubPartition;
   private long[] hashes = {};
   private int[] indexes = {};
 
-  public SubPartitioner(SliceRead read) {
-    SubPartitioning partitioning = read.getSubPartitioning();
-    this.hashColumns = ColumnIndexes.toArray(partitioning.getHashColumnsList());
+  public SubPartitioner(SubPartitioning partitioning, int partition) {
+    this.keyColumns = IntStream.range(0, partitioning.getHashColumnsCount()).toArray();
     this.subPartitionCount = partitioning.getSubPartitionCount();
     this.totalCount = Math.multiplyExact(partitioning.getPartitionCount(), subPartitionCount);
-    this.firstSubPartition = getFirstSubPartition(read);
+    this.firstSubPartition = partition * subPartitionCount;
   }
 
-  /** Returns whether {@code read} needs a split of each output that is not ordered for it. */
+  /** Returns whether task outputs do not keep the sub-partitions of {@code read} apart. */
   static boolean needsSplit(SliceRead read) {
-    return !read.getReadsRuns()
-        && read.getSubPartitioning().getSubPartitionCount()
-            > read.getSubPartitioning().getStoredSubPartitionCount();
-  }
-
-  /** Returns the first sub-partition of the partition that contains the range of {@code read}. */
-  static int getFirstSubPartition(SliceRead read) {
-    return read.getPartitionStart() & -read.getSubPartitioning().getSubPartitionCount();
+    return read.getSubPartitioning().getSubPartitionCount()
+        > read.getSubPartitioning().getStoredSubPartitionCount();
   }
 
   /** Returns the read of the whole partitions, or stored outputs, that contain {@code read}. */
@@ -60,24 +50,15 @@ public final class SubPartitioner {
 
   /**
    * Returns the index of each row's sub-partition within the partition, in an array that the next
-   * call reuses.
+   * call reuses. {@code keys} has only the hash columns.
    */
-  int[] computeIndexes(RowBatch batch) {
-    return computeIndexes(batch, hashColumns);
-  }
-
-  /** As {@link #computeIndexes(RowBatch)}, for a batch of only the hash columns. */
-  public int[] computeKeyIndexes(RowBatch keys) {
-    return computeIndexes(keys, IntStream.range(0, hashColumns.length).toArray());
-  }
-
-  private int[] computeIndexes(RowBatch batch, int[] keyColumns) {
-    int rowCount = batch.getRowCount();
+  public int[] computeIndexes(RowBatch keys) {
+    int rowCount = keys.getRowCount();
     if (indexes.length < rowCount) {
       indexes = new int[rowCount + rowCount / 8];
       hashes = new long[indexes.length];
     }
-    RowHasher.hashRows(batch, keyColumns, hashes);
+    RowHasher.hashRows(keys, keyColumns, hashes);
     int indexBits = 0;
     for (int row = 0; row < rowCount; row++) {
       indexes[row] = RowHasher.getPartition(hashes[row], totalCount) - firstSubPartition;
@@ -91,22 +72,5 @@ public final class SubPartitioner {
               .formatted(firstSubPartition / subPartitionCount));
     }
     return indexes;
-  }
-
-  /** Returns a consumer that passes the rows of {@code subPartition} to {@code output}. */
-  BatchConsumer createFilter(int subPartition, BatchConsumer output) {
-    ArrayArena arena = ArrayArena.forConsumer(output);
-    return BatchConsumer.createNonRetaining(
-        batch -> {
-          int[] rows = computeIndexes(batch);
-          int count = 0;
-          for (int row = 0; row < batch.getRowCount(); row++) {
-            if (rows[row] == subPartition - firstSubPartition) {
-              rows[count++] = row;
-            }
-          }
-          output.addBatch(batch.gather(rows, 0, count, arena));
-          arena.releaseArrays();
-        });
   }
 }

@@ -35,11 +35,7 @@ class ExchangeWriterTest {
   /** Returns the size of the output. */
   private long writeAndVerifyRows(String name, int... batchRowCounts) {
     ExchangeWriteNode node =
-        ExchangeWriteNode.newBuilder()
-            .setPartitionCount(2)
-            .setSubPartitionCount(32)
-            .addHashColumns(0)
-            .build();
+        ExchangeWriteNode.newBuilder().setPartitionCount(64).addHashColumns(0).build();
     SplittableRandom random = new SplittableRandom(1);
     List<String> expectedRows = new ArrayList<>();
     try (OutputFileWriter file =
@@ -66,7 +62,7 @@ class ExchangeWriterTest {
       writer.finishInput(0);
       MapOutput output = file.finishFile(AttemptResult.getDefaultInstance(), false);
       SliceData data = new SliceData();
-      output.appendSlice(SliceRead.newBuilder().setPartitionEnd(2).build(), data);
+      output.appendSlice(SliceRead.newBuilder().setPartitionEnd(64).build(), data);
       List<String> rows = new ArrayList<>();
       BlockReader.decodeRows(data, batch -> addRows(batch, rows));
       output.getFile().releaseFile();

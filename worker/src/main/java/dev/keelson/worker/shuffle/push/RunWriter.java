@@ -5,7 +5,6 @@ import dev.keelson.columnar.ByteWriter;
 import dev.keelson.columnar.PackedBlockEncoder;
 import dev.keelson.columnar.PartitionedRows;
 import dev.keelson.protocol.plan.SubPartitioning;
-import dev.keelson.protocol.shuffle.SliceRead;
 import dev.keelson.worker.shuffle.BlockReader;
 import dev.keelson.worker.shuffle.Chunk;
 import dev.keelson.worker.shuffle.SliceData;
@@ -19,12 +18,22 @@ final class RunWriter {
   private final PartitionRuns runs;
   private final SubPartitioning partitioning;
   private final int partition;
+  private final int startIndex;
+  private final int endIndex;
   private final long maxBufferedBytes;
   private final PackedBlockEncoder encoder = new PackedBlockEncoder();
   private final ByteWriter buffer = new ByteWriter(0);
 
+  /** Creates a writer of the sub-partitions {@code [startIndex, endIndex)} of {@code partition}. */
   RunWriter(
-      PartitionRuns runs, SubPartitioning partitioning, int partition, long maxBufferedBytes) {
+      PartitionRuns runs,
+      SubPartitioning partitioning,
+      int partition,
+      int startIndex,
+      int endIndex,
+      long maxBufferedBytes) {
+    this.startIndex = startIndex;
+    this.endIndex = endIndex;
     this.runs = runs;
     this.partitioning = partitioning;
     this.partition = partition;
@@ -69,15 +78,12 @@ final class RunWriter {
   private void scatterBlocks(List<SliceData> pieces, Runnable progressListener) {
     int[] keyColumns =
         partitioning.getHashColumnsList().stream().mapToInt(Integer::intValue).toArray();
-    SubPartitioner partitioner =
-        new SubPartitioner(
-            SliceRead.newBuilder()
-                .setPartitionStart(partition * runs.getSubPartitionCount())
-                .setSubPartitioning(partitioning)
-                .build());
+    SubPartitioner partitioner = new SubPartitioner(partitioning, partition);
     try (BlockScatterer scatterer =
         new BlockScatterer(
-            keyColumns, runs.getSubPartitionCount(), partitioner::computeKeyIndexes)) {
+            keyColumns,
+            runs.getSubPartitionCount(),
+            keys -> selectRuns(partitioner.computeIndexes(keys), keys.getRowCount()))) {
       for (SliceData piece : pieces) {
         BlockReader.readBlocks(
             piece,
@@ -91,6 +97,18 @@ final class RunWriter {
       }
       writeRows(scatterer);
     }
+  }
+
+  /** Discards the rows of the sub-partitions that have no run. */
+  private int[] selectRuns(int[] indexes, int rowCount) {
+    if (startIndex > 0 || endIndex < runs.getSubPartitionCount()) {
+      for (int row = 0; row < rowCount; row++) {
+        // The sign bit of a difference makes the result NO_PARTITION, without a branch.
+        indexes[row] |=
+            ((indexes[row] - startIndex) | (endIndex - 1 - indexes[row])) >> (Integer.SIZE - 1);
+      }
+    }
+    return indexes;
   }
 
   private void writeRows(BlockScatterer scatterer) {

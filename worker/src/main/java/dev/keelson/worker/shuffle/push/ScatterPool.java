@@ -94,7 +94,13 @@ final class ScatterPool implements AutoCloseable {
               new RecoveryThrottle(
                   () -> delaysOtherJobs(subscription), System::nanoTime, LockSupport::parkNanos);
           try {
-            new RunWriter(runs, subscription.getSubPartitioning(), partition, maxBufferedBytes)
+            new RunWriter(
+                    runs,
+                    subscription.getSubPartitioning(),
+                    partition,
+                    0,
+                    runs.getSubPartitionCount(),
+                    maxBufferedBytes)
                 .writePieces(
                     pieces,
                     () -> {
