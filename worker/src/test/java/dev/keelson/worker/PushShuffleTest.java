@@ -4,6 +4,7 @@ import static dev.keelson.protocol.control.SubscriptionStatus.State.COMPLETE;
 import static dev.keelson.protocol.control.SubscriptionStatus.State.FAILED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import dev.keelson.columnar.RowHasher;
 import dev.keelson.protocol.control.Assignment;
 import dev.keelson.protocol.control.AttemptId;
@@ -185,6 +186,39 @@ class PushShuffleTest {
       assertThat(runFiles).hasSize(2).last().matches(Files::exists);
       workers.sendCommand(1, BatchCommand.newBuilder().addReleases(TestStages.MAP_STAGE));
       workers.leader.waitUntilDeleted(runFiles.getLast());
+    }
+  }
+
+  @Test
+  void servesAndReportsTheRunsThatAReleaseHasKept() throws Exception {
+    Subscription subscription = createSubscription(JOB, 8).setPartitionEnd(1).build();
+    RunRelease release =
+        RunRelease.newBuilder()
+            .setStage(TestStages.MAP_STAGE)
+            .setKeptRuns(ByteString.copyFrom(new byte[] {0b1100}))
+            .build();
+    try (TestWorkers workers = startOwner(subscription)) {
+      assertThat(workers.leader.waitForSubscription(subscription)).isEqualTo(COMPLETE);
+      List<Path> runFiles = listRunFiles(workers).stream().sorted().toList();
+
+      workers.sendCommand(1, BatchCommand.newBuilder().addRunReleases(release));
+      workers.leader.waitUntilDeleted(runFiles.getLast());
+
+      assertThat(listRunFiles(workers)).containsExactlyInAnyOrderElementsOf(runFiles.subList(2, 4));
+      assertReadsRange(workers, 1, JOB, 4, 1, 3, List.of(1));
+      workers.sendCommand(0, BatchCommand.newBuilder().addReleases(TestStages.MAP_STAGE));
+      assertReadsRange(workers, 0, JOB, 4, 1, 2, List.of(1));
+      workers.leader.changeEpoch(2);
+      assertThat(
+              workers
+                  .waitForRegistration(workers.leader, 1)
+                  .getBatchState()
+                  .getSubscriptions(0)
+                  .getPartialReleasesList())
+          .containsExactly(release);
+      workers.sendCommand(
+          1, BatchCommand.newBuilder().addRunReleases(release.toBuilder().clearKeptRuns()));
+      workers.leader.waitUntilDeleted(runFiles.get(3));
     }
   }
 

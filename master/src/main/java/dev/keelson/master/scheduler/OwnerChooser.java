@@ -43,8 +43,10 @@ final class OwnerChooser {
         MIN_FREE_SPACE_FACTOR
             * exchange.estimatePartitionBytes()
             * Math.ceilDiv(partitions.size(), Math.max(1, workers.getUsableWorkers().size()));
+    Set<ScheduledWorker> slowOwners = exchange.findOverdueOwners();
     List<ScheduledWorker> candidates =
         workers.getUsableWorkers().stream()
+            .filter(worker -> !slowOwners.contains(worker))
             .filter(worker -> !worker.disk.isFull() && worker.disk.hasFreeSpace(requiredBytes))
             .toList();
     SortedMap<Integer, List<ScheduledWorker>> owners = new TreeMap<>();

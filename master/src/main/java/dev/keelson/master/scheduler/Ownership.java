@@ -30,6 +30,9 @@ final class Ownership {
   long transferStartMillis = Attempt.NEVER;
   // Whether the tasks no longer wait for the transfer.
   boolean isOverdue;
+  // Whether an owner has reported that it gets no further maps, which other owners may not get
+  // either.
+  boolean isStalled;
 
   Ownership(Subscription subscription) {
     this.subscription = subscription;

@@ -6,6 +6,7 @@ import dev.keelson.master.scheduler.PushedInput.Route;
 import dev.keelson.planner.ClusterShape;
 import dev.keelson.planner.stage.SubPartitionForecast;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -64,6 +65,7 @@ final class PushPlanner {
   }
 
   private void advanceExchange(PushedExchange exchange, long nowMillis) {
+    exchange.releaseKeptRuns(ownership -> !canKeepRuns(ownership), outbox);
     boolean isRetained = exchange.producer.job.isRetained(exchange.producer);
     if (exchange.ownershipsById.isEmpty() && !(isRetained && exceedsMemory(exchange))) {
       return;
@@ -175,10 +177,23 @@ final class PushPlanner {
     for (Ownership ownership : exchange.listOwnerships()) {
       for (int partition : ownership.partitions.stream().toArray()) {
         if (readers.stream().noneMatch(reader -> needsRuns(reader, ownership, partition))) {
-          exchange.releasePartition(ownership, partition, outbox);
+          BitSet keptIndexes = new BitSet();
+          if (canKeepRuns(ownership)) {
+            readers.forEach(
+                reader -> keptIndexes.or(reader.listRunsReadElsewhere(ownership, partition)));
+          }
+          exchange.releasePartition(ownership, partition, keptIndexes, outbox);
         }
       }
     }
+  }
+
+  /** Most ranges of a partition with shards are read elsewhere. */
+  private static boolean canKeepRuns(Ownership ownership) {
+    return ownership.subscription.getShardCount() == 1
+        && ownership.isIntact()
+        && ownership.isComplete()
+        && !ownership.listOwners().getFirst().disk.isUnderPressure();
   }
 
   private static boolean needsRuns(PushedInput reader, Ownership ownership, int partition) {
@@ -266,17 +281,27 @@ final class PushPlanner {
   private static List<ScheduledTask> listWaitingTasks(PushedInput input, int partition) {
     return input.tasksByPartition.get(partition).stream()
         .filter(task -> task.needsAttempt() && !task.canDownload() && !task.readsSources)
+        .filter(task -> !input.hasKeptRuns(task))
         .toList();
   }
 
   /** Returns the route of a partition without usable runs, or null if it needs new owners. */
   private @Nullable Route findRoute(PushedInput input, int partition, List<ScheduledTask> tasks) {
     boolean hasSuspectOwner = false;
+    List<Ownership> overdueOwnerships = new ArrayList<>();
     for (Ownership ownership : input.exchange.getOwnerships(partition)) {
       if (input.isFineEnough(ownership) && ownership.isReachable()) {
-        return ownership.isOverdue ? Route.SOURCES : Route.OWNERS;
+        if (!ownership.isOverdue) {
+          return Route.OWNERS;
+        }
+        overdueOwnerships.add(ownership);
       }
       hasSuspectOwner |= !ownership.listOwners().stream().allMatch(ScheduledWorker::isAlive);
+    }
+    // A slow owner is replaced once. Only the tasks' own reads show which source stalls a transfer.
+    if (overdueOwnerships.size() > 1
+        || overdueOwnerships.stream().anyMatch(overdue -> overdue.isStalled)) {
+      return Route.SOURCES;
     }
     if (input.findCoarseOwnership(partition) instanceof Ownership coarse && !coarse.isComplete()) {
       return coarse.isOverdue ? Route.SOURCES : Route.OWNERS;

@@ -2,6 +2,7 @@ package dev.keelson.master.scheduler;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.protobuf.ByteString;
 import dev.keelson.protocol.control.RunRelease;
 import dev.keelson.protocol.plan.ExchangeId;
 import dev.keelson.protocol.plan.ExchangeWriteNode;
@@ -10,17 +11,25 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * The owners of the partitions of one exchange, in memory proportional to the partitions. A
  * partition has several ownerships only while an earlier one is unreachable or too coarse.
  */
 final class PushedExchange {
+  /** Some runs of a released partition, which the one owner of {@code ownership} still has. */
+  record KeptRuns(Ownership ownership, BitSet indexes) {}
+
   final ScheduledStage producer;
   final ExchangeId id;
   final ExchangeWriteNode write;
   final Map<Long, Ownership> ownershipsById = new LinkedHashMap<>();
   private final ListMultimap<Integer, Ownership> ownershipsByPartition = ArrayListMultimap.create();
+  final Map<Integer, KeptRuns> keptRunsByPartition = new TreeMap<>();
   // The partitions whose subscription has failed before, and after, a reader was planned.
   final BitSet earlyFailures = new BitSet();
   final BitSet lateFailures = new BitSet();
@@ -55,6 +64,38 @@ final class PushedExchange {
 
   /** Has the owners delete the runs of {@code partition}. */
   void releasePartition(Ownership ownership, int partition, Outbox outbox) {
+    releasePartition(ownership, partition, new BitSet(), outbox);
+  }
+
+  /** Has the owners delete the runs of {@code partition}, except for {@code keptIndexes}. */
+  void releasePartition(Ownership ownership, int partition, BitSet keptIndexes, Outbox outbox) {
+    sendRelease(ownership, partition, keptIndexes, outbox);
+    if (!keptIndexes.isEmpty()
+        && keptRunsByPartition.put(partition, new KeptRuns(ownership, keptIndexes))
+            instanceof KeptRuns replaced
+        && replaced.ownership().subscription.getId() != ownership.subscription.getId()) {
+      sendRelease(replaced.ownership(), partition, new BitSet(), outbox);
+    }
+    ownership.partitions.clear(partition);
+    ownershipsByPartition.remove(partition, ownership);
+    if (ownership.partitions.isEmpty()) {
+      ownershipsById.remove(ownership.subscription.getId());
+    }
+  }
+
+  /** Has the owners that satisfy {@code condition} delete the runs that they have kept. */
+  void releaseKeptRuns(Predicate<Ownership> condition, Outbox outbox) {
+    for (int partition : List.copyOf(keptRunsByPartition.keySet())) {
+      if (keptRunsByPartition.get(partition) instanceof KeptRuns kept
+          && condition.test(kept.ownership())) {
+        keptRunsByPartition.remove(partition);
+        sendRelease(kept.ownership(), partition, new BitSet(), outbox);
+        producer.job.isLineageStale = true;
+      }
+    }
+  }
+
+  private void sendRelease(Ownership ownership, int partition, BitSet keptIndexes, Outbox outbox) {
     for (Ownership.Shard shard : ownership.getShards()) {
       if (shard.isRegistered()) {
         outbox
@@ -63,13 +104,9 @@ final class PushedExchange {
                 RunRelease.newBuilder()
                     .setStage(producer.key)
                     .setSubscriptionId(ownership.subscription.getId())
-                    .setPartition(partition));
+                    .setPartition(partition)
+                    .setKeptRuns(ByteString.copyFrom(keptIndexes.toByteArray())));
       }
-    }
-    ownership.partitions.clear(partition);
-    ownershipsByPartition.remove(partition, ownership);
-    if (ownership.partitions.isEmpty()) {
-      ownershipsById.remove(ownership.subscription.getId());
     }
   }
 
@@ -90,6 +127,7 @@ final class PushedExchange {
   void forgetOwnerships() {
     ownershipsById.clear();
     ownershipsByPartition.clear();
+    keptRunsByPartition.clear();
     fetchingOwners.clear();
   }
 
@@ -104,6 +142,15 @@ final class PushedExchange {
           .filter(shard -> !shard.isComplete() && !ownership.isOverdue)
           .forEach(shard -> fetchingOwners.set(shard.owner().index));
     }
+  }
+
+  Set<ScheduledWorker> findOverdueOwners() {
+    return ownershipsById.values().stream()
+        .filter(ownership -> ownership.isOverdue)
+        .flatMap(ownership -> ownership.getShards().stream())
+        .filter(shard -> !shard.isComplete())
+        .map(Ownership.Shard::owner)
+        .collect(Collectors.toSet());
   }
 
   /** Returns the planned readers of this exchange. */

@@ -4,6 +4,7 @@ import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
 import dev.keelson.protocol.plan.ExchangeSlice;
 import dev.keelson.protocol.plan.SubPartitioning;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,11 +32,13 @@ final class PushedInput {
       MultimapBuilder.treeKeys().arrayListValues().build();
   // Only for the partitions whose tasks need an attempt and have no usable runs.
   final Map<Integer, Route> routesByPartition = new HashMap<>();
+  private final int nodeIndex;
   private final boolean hasWrittenKeys;
 
   PushedInput(ScheduledStage stage, int nodeIndex, PushedExchange exchange) {
     this.stage = stage;
     this.exchange = exchange;
+    this.nodeIndex = nodeIndex;
     SubPartitioning partitioning = stage.inputs.getSubPartitioning(nodeIndex);
     this.subPartitionCount = partitioning.getSubPartitionCount();
     this.hasWrittenKeys =
@@ -100,9 +103,61 @@ final class PushedInput {
   /** Returns null also for the few slices that have partitions of several owners. */
   @Nullable Ownership findUsableOwnership(ExchangeSlice slice) {
     Ownership ownership = findUsableOwnership(getPartition(slice));
-    return ownership != null
-            && ownership.partitions.nextClearBit(getPartition(slice)) >= getEndPartition(slice)
+    if (ownership == null) {
+      return findKeptRuns(slice);
+    }
+    return ownership.partitions.nextClearBit(getPartition(slice)) >= getEndPartition(slice)
         ? ownership
         : null;
+  }
+
+  private @Nullable Ownership findKeptRuns(ExchangeSlice slice) {
+    PushedExchange.KeptRuns kept = exchange.keptRunsByPartition.get(getPartition(slice));
+    if (kept == null
+        || subPartitionCount == 0
+        || !isFineEnough(kept.ownership())
+        || !kept.ownership().isReachable()) {
+      return null;
+    }
+    BitSet missingRuns = listRuns(slice, kept.ownership());
+    missingRuns.andNot(kept.indexes());
+    return missingRuns.isEmpty() ? kept.ownership() : null;
+  }
+
+  /**
+   * Returns the runs of the ranges whose outputs are on other workers than the owner. Without them,
+   * the loss of such a worker would move the whole partition again for one range.
+   */
+  BitSet listRunsReadElsewhere(Ownership ownership, int partition) {
+    BitSet runs = new BitSet();
+    if (subPartitionCount == 0 || !isFineEnough(ownership)) {
+      return runs;
+    }
+    for (ScheduledTask task : tasksByPartition.get(partition)) {
+      if (task.getCopies().stream()
+          .anyMatch(copy -> !ownership.listOwners().contains(copy.worker()))) {
+        task.getDefinition().getSlicesList().stream()
+            .filter(slice -> slice.getNodeIndex() == nodeIndex)
+            .forEach(slice -> runs.or(listRuns(slice, ownership)));
+      }
+    }
+    return runs;
+  }
+
+  /** Returns the indexes, within its partition, of the runs of the range {@code slice}. */
+  private BitSet listRuns(ExchangeSlice slice, Ownership ownership) {
+    int width = ownership.getSubPartitionCount() / subPartitionCount;
+    int offset = getPartition(slice) * subPartitionCount;
+    BitSet runs = new BitSet();
+    runs.set(
+        (slice.getPartitionStart() - offset) * width, (slice.getPartitionEnd() - offset) * width);
+    return runs;
+  }
+
+  /** Returns whether {@code task} can read kept runs, and so needs no new owners. */
+  boolean hasKeptRuns(ScheduledTask task) {
+    return !exchange.keptRunsByPartition.isEmpty()
+        && task.getDefinition().getSlicesList().stream()
+            .anyMatch(slice -> slice.getNodeIndex() == nodeIndex && findKeptRuns(slice) != null);
   }
 }

@@ -53,7 +53,9 @@ final class PushedInputs {
   /** Returns the route that applies if {@link #findOwnership} finds nothing. */
   private Route getRoute(ScheduledTask task, ExchangeSlice slice) {
     PushedInput input = findInput(task, slice);
-    return input == null || input.findUsableOwnership(input.getPartition(slice)) != null
+    return input == null
+            || input.findUsableOwnership(input.getPartition(slice)) != null
+            || input.hasKeptRuns(task)
         ? Route.SOURCES
         : input.routesByPartition.getOrDefault(input.getPartition(slice), Route.SOURCES);
   }

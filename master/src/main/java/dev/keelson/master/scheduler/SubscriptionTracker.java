@@ -1,10 +1,12 @@
 package dev.keelson.master.scheduler;
 
 import dev.keelson.protocol.control.MapProgress;
+import dev.keelson.protocol.control.RunRelease;
 import dev.keelson.protocol.control.Subscription;
 import dev.keelson.protocol.control.SubscriptionStatus;
 import dev.keelson.protocol.control.SubscriptionStatus.State;
 import dev.keelson.protocol.plan.SubPartitioning;
+import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -132,6 +134,9 @@ final class SubscriptionTracker {
       restoreShard(exchange, owner, status);
       return;
     }
+    if (status.getState() == State.FAILED) {
+      exchange.releaseKeptRuns(kept -> kept.subscription.getId() == subscription.getId(), outbox);
+    }
     Ownership ownership = exchange.ownershipsById.get(subscription.getId());
     if (ownership == null) {
       return;
@@ -144,6 +149,7 @@ final class SubscriptionTracker {
       producer.job.isLineageStale = true;
     } else if (status.getState() == State.STALLED) {
       ownership.isOverdue = true;
+      ownership.isStalled = true;
     } else if (ownership.isComplete()) {
       if (ownership.transferStartMillis != Attempt.NEVER) {
         exchange.longestTransferMillis =
@@ -173,6 +179,13 @@ final class SubscriptionTracker {
       exchange.addOwnership(ownership);
     }
     ownership.setShard(subscription.getShardIndex(), owner, status.getState());
+    for (RunRelease release : status.getPartialReleasesList()) {
+      exchange.releasePartition(
+          ownership,
+          release.getPartition(),
+          BitSet.valueOf(release.getKeptRuns().toByteArray()),
+          outbox);
+    }
     for (int partition : status.getReleasedPartitionsList()) {
       if (ownership.partitions.get(partition)) {
         exchange.releasePartition(ownership, partition, outbox);

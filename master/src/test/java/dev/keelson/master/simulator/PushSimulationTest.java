@@ -4,8 +4,10 @@ import static dev.keelson.master.simulator.JobShape.RANGES_PER_PARTITION;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
@@ -82,6 +84,28 @@ class PushSimulationTest {
     assertThat(metrics.remoteRunReadCount).isLessThan(2 * TASK_COUNT / 12);
   }
 
+  /** The late worker takes ranges of the others, and owns no partition of the first shuffle. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rerunsTheRangesThatALostWorkerTookFromTheKeptRuns(boolean hasFailover) {
+    SimulatedJob job = submitJob();
+    cluster.waitForProgress(job, 0.2);
+    SimulatedHost lateHost = cluster.addHost("late");
+    cluster.waitForProgress(job, 0.85);
+    if (hasFailover) {
+      cluster.killLeader();
+      cluster.waitForProgress(job, 0.9);
+    }
+    assertThat(metrics.remoteRunReadCount).isGreaterThan(TASK_COUNT / 30);
+    Set<Integer> subscribedStageIds = new HashSet<>();
+    cluster.subscriptionListener = added -> subscribedStageIds.add(added.getStage().getStageId());
+
+    cluster.destroyWorker(lateHost, false);
+    cluster.waitForSuccess(job);
+
+    assertThat(subscribedStageIds).containsExactly(1);
+  }
+
   /** The partitions are small enough for eight sub-partitions, but the tasks read sixteen. */
   @Test
   void keepsTheOwnersIfTheReaderNeedsMoreSubPartitions() {
@@ -98,7 +122,7 @@ class PushSimulationTest {
   }
 
   @Test
-  void readsTheSourcesIfAnOwnerHangs() {
+  void replacesAnOwnerThatHangs() {
     cluster.hosts.getFirst().worker.owner.isHung = true;
     SimulatedJob job = submitJob();
 

@@ -6,6 +6,7 @@ import dev.keelson.master.MasterOptions;
 import dev.keelson.master.leader.LeaderSettings;
 import dev.keelson.master.state.ReplicatedState;
 import dev.keelson.protocol.control.Assignment;
+import dev.keelson.protocol.control.Subscription;
 import dev.keelson.protocol.plan.JobPlan;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -43,6 +44,7 @@ final class SimulatedCluster {
   // Whether a stage is planned before its inputs are measured.
   boolean plansStagesAhead;
   Consumer<Assignment> assignmentListener = _ -> {};
+  Consumer<Subscription> subscriptionListener = _ -> {};
   SimulatedLeader leader;
   private final Map<String, SimulatedTable> tables = new HashMap<>();
   private final Map<String, SimulatedJob> jobs = new LinkedHashMap<>();

@@ -11,8 +11,11 @@ import dev.keelson.protocol.control.SubscriptionStatus.State;
 import dev.keelson.protocol.plan.ExchangeReadNode;
 import dev.keelson.protocol.plan.ExchangeSlice;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 
@@ -26,6 +29,7 @@ final class SimulatedOwner {
     final Subscription subscription;
     final InputFetch runs;
     final Set<Integer> releasedPartitions = new TreeSet<>();
+    final Map<Integer, RunRelease> partialReleases = new TreeMap<>();
     State state = State.FETCHING;
     boolean areMapsAvailable;
     long mapBytes;
@@ -50,7 +54,29 @@ final class SimulatedOwner {
           .setSubscription(subscription)
           .setState(state)
           .addAllReleasedPartitions(releasedPartitions)
+          .addAllPartialReleases(partialReleases.values())
           .build();
+    }
+
+    void applyRelease(RunRelease release) {
+      releasedPartitions.add(release.getPartition());
+      if (release.getKeptRuns().isEmpty()) {
+        partialReleases.remove(release.getPartition());
+      } else {
+        partialReleases.put(release.getPartition(), release);
+      }
+    }
+
+    boolean hasRuns(ExchangeSlice slice, int count) {
+      int partition = slice.getPartitionStart() / count;
+      RunRelease release = partialReleases.get(partition);
+      if (release == null) {
+        return !releasedPartitions.contains(partition);
+      }
+      int width = subscription.getSubPartitioning().getSubPartitionCount() / count;
+      return BitSet.valueOf(release.getKeptRuns().toByteArray())
+              .nextClearBit(slice.getPartitionStart() % count * width)
+          >= (slice.getPartitionEnd() - partition * count) * width;
     }
   }
 
@@ -69,6 +95,7 @@ final class SimulatedOwner {
   }
 
   void applyCommand(BatchCommand command) {
+    command.getSubscriptionsList().forEach(worker.cluster.subscriptionListener);
     command.getSubscriptionsList().forEach(added -> transfers.add(new Transfer(added)));
     for (MapProgress progress : command.getMapProgressList()) {
       for (Transfer transfer : transfers) {
@@ -90,9 +117,10 @@ final class SimulatedOwner {
     for (RunRelease release : command.getRunReleasesList()) {
       transfers.stream()
           .filter(transfer -> transfer.subscription.getId() == release.getSubscriptionId())
-          .forEach(transfer -> transfer.releasedPartitions.add(release.getPartition()));
+          .forEach(transfer -> transfer.applyRelease(release));
     }
-    transfers.removeIf(transfer -> transfer.countPartitions() == 0);
+    transfers.removeIf(
+        transfer -> transfer.countPartitions() == 0 && transfer.partialReleases.isEmpty());
   }
 
   private void fetchMaps(Transfer transfer) {
@@ -147,7 +175,7 @@ final class SimulatedOwner {
           && subscription.getSubPartitioning().getSubPartitionCount() >= count
           && partition >= subscription.getPartitionStart()
           && partition < subscription.getPartitionEnd()
-          && !transfer.releasedPartitions.contains(partition)) {
+          && transfer.hasRuns(slice, count)) {
         input.takeRuns(transfer.runs);
       }
     }

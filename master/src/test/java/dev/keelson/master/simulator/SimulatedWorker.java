@@ -514,7 +514,9 @@ final class SimulatedWorker extends SimulatedProcess {
     for (; runningCount < 2L * cluster.slotsPerWorker; runningCount++) {
       // As on a real worker, tiny tasks have as many extra slots as there are regular ones.
       boolean isExtraSlot = runningCount >= cluster.slotsPerWorker;
-      Optional<Run> next = runs.values().stream().filter(run -> !isExtraSlot || run.assignment.getPriority() == 0)
+      Optional<Run> next =
+          runs.values().stream()
+              .filter(run -> !isExtraSlot || run.assignment.getPriority() == 0)
               .filter(run -> run.assignment.getKind() == Assignment.Kind.COMPUTE)
               .filter(run -> !run.isRunning && !run.isBlocked() && run.hasInputs())
               .min(

@@ -55,6 +55,7 @@ public final class BlockReader implements Chunk.PieceConsumer {
   }
 
   private void readData(SliceData data) {
+    Chunk.prefetchChunks(data.getChunks());
     remainingBytes = data.getByteCount();
     long maxFileChunkBytes = 0;
     for (Chunk chunk : data.getChunks()) {

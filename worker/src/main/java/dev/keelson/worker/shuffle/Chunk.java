@@ -3,6 +3,7 @@ package dev.keelson.worker.shuffle;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.List;
 
 /** Consecutive bytes of shuffle data. A chunk may start or end inside a block. */
 public sealed interface Chunk {
@@ -12,6 +13,15 @@ public sealed interface Chunk {
 
   /** Passes the bytes to {@code consumer} in pieces. A file is read through {@code buffer}. */
   void readBytes(byte[] buffer, PieceConsumer consumer) throws IOException;
+
+  /** Lets the disk read all of {@code chunks} in parallel, before they are read one by one. */
+  static void prefetchChunks(List<Chunk> chunks) {
+    for (Chunk chunk : chunks) {
+      if (chunk instanceof InFile(SharedFile file, long position, long length)) {
+        file.prefetchRange(position, length);
+      }
+    }
+  }
 
   /** Receives {@code bytes[start..end)}, which is valid only during the call. */
   @FunctionalInterface

@@ -19,6 +19,7 @@ final class ResponsePayload {
   /** Returns buffers and file regions that the caller owns. */
   static List<ReferenceCounted> createParts(List<Chunk> chunks, ByteBufAllocator allocator)
       throws IOException {
+    Chunk.prefetchChunks(chunks);
     List<ReferenceCounted> parts = new ArrayList<>();
     try {
       int start = 0;

@@ -133,7 +133,7 @@ public final class OwnedPartitions implements AutoCloseable {
       Subscription subscription = subscriber.getSubscription();
       if (subscription.getId() == release.getSubscriptionId()
           && subscription.getStage().equals(release.getStage())) {
-        subscriber.getRuns().releasePartition(release.getPartition());
+        subscriber.getRuns().applyRelease(release);
       }
     }
     removeSubscribers(subscriber -> subscriber.getRuns().countRuns() == 0);

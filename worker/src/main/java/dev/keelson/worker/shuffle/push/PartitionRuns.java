@@ -10,6 +10,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 
@@ -24,6 +25,8 @@ final class PartitionRuns {
   static final int MAX_WRITE_BYTES = 256 << 10;
 
   private final SharedFile[] files;
+  // The indexes of the files to which this object has a reference.
+  private final BitSet heldRuns;
   private final Executor deletionExecutor;
   private final AtomicInteger referenceCount = new AtomicInteger(1);
   // Guarded by this object's monitor.
@@ -36,6 +39,28 @@ final class PartitionRuns {
     this.rowCounts = new long[subPartitionCount];
     this.deletionExecutor = deletionExecutor;
     Arrays.setAll(files, index -> new SharedFile(Path.of(pathPrefix + "-" + index)));
+    this.heldRuns = new BitSet();
+    heldRuns.set(0, subPartitionCount);
+  }
+
+  private PartitionRuns(PartitionRuns original, BitSet heldRuns) {
+    this.files = original.files;
+    this.byteCounts = original.byteCounts;
+    this.rowCounts = original.rowCounts;
+    this.deletionExecutor = original.deletionExecutor;
+    this.heldRuns = heldRuns;
+  }
+
+  /** Returns the complete runs {@code indexes}, which outlive this object. It must be retained. */
+  synchronized PartitionRuns selectRuns(BitSet indexes) {
+    BitSet selectedRuns = (BitSet) indexes.clone();
+    selectedRuns.and(heldRuns);
+    selectedRuns.stream().forEach(index -> files[index].tryRetain());
+    return new PartitionRuns(this, selectedRuns);
+  }
+
+  boolean hasRuns(int start, int end) {
+    return heldRuns.nextClearBit(start) >= end;
   }
 
   int getSubPartitionCount() {
@@ -43,7 +68,7 @@ final class PartitionRuns {
   }
 
   synchronized long getFileBytes() {
-    return Arrays.stream(byteCounts).sum();
+    return heldRuns.stream().mapToLong(index -> byteCounts[index]).sum();
   }
 
   /** Extends the run {@code index} by whole blocks, and returns where the caller writes them. */
@@ -85,7 +110,8 @@ final class PartitionRuns {
 
   void releaseRuns() {
     if (referenceCount.decrementAndGet() == 0) {
-      deletionExecutor.execute(() -> Arrays.stream(files).forEach(SharedFile::releaseFile));
+      deletionExecutor.execute(
+          () -> heldRuns.stream().forEach(index -> files[index].releaseFile()));
     }
   }
 }

@@ -1,5 +1,6 @@
 package dev.keelson.worker.shuffle.push;
 
+import dev.keelson.protocol.control.RunRelease;
 import dev.keelson.protocol.control.Subscription;
 import dev.keelson.protocol.plan.SubPartitioning;
 import dev.keelson.protocol.shuffle.SliceRead;
@@ -7,6 +8,8 @@ import dev.keelson.worker.shuffle.RetainedData;
 import dev.keelson.worker.shuffle.SliceData;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -18,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class SubscribedRuns {
   private final Subscription subscription;
   private final Map<Integer, PartitionRuns> runsByPartition = new ConcurrentSkipListMap<>();
+  private final Map<Integer, RunRelease> partialReleases = new ConcurrentSkipListMap<>();
   private volatile boolean isComplete;
 
   SubscribedRuns(Subscription subscription, Path pathPrefix, Executor deletionExecutor) {
@@ -51,9 +55,15 @@ final class SubscribedRuns {
 
   List<Integer> listReleasedPartitions() {
     return streamPartitions()
-        .filter(partition -> !runsByPartition.containsKey(partition))
+        .filter(
+            partition ->
+                !runsByPartition.containsKey(partition) || partialReleases.containsKey(partition))
         .boxed()
         .toList();
+  }
+
+  Collection<RunRelease> getPartialReleases() {
+    return partialReleases.values();
   }
 
   /** Records that the runs have all of the subscription's maps, and that no write is running. */
@@ -87,7 +97,12 @@ final class SubscribedRuns {
     SliceData data = new SliceData();
     for (int index = read.getPartitionStart(); index < read.getPartitionEnd(); index++) {
       int start = index % readCount * width;
-      retainedRuns.get(index / readCount - firstPartition).appendRuns(start, start + width, data);
+      PartitionRuns runs = retainedRuns.get(index / readCount - firstPartition);
+      if (!runs.hasRuns(start, start + width)) {
+        releaseAction.run();
+        return null;
+      }
+      runs.appendRuns(start, start + width, data);
       if (read.getIsDivided()) {
         data.finishPartition();
       }
@@ -124,7 +139,21 @@ final class SubscribedRuns {
                 && requested.getHashColumnsList().equals(stored.getHashColumnsList())));
   }
 
-  void releasePartition(int partition) {
+  void applyRelease(RunRelease release) {
+    PartitionRuns runs = runsByPartition.get(release.getPartition());
+    if (runs == null || !isComplete || release.getKeptRuns().isEmpty()) {
+      releasePartition(release.getPartition());
+      return;
+    }
+    runsByPartition.put(
+        release.getPartition(),
+        runs.selectRuns(BitSet.valueOf(release.getKeptRuns().toByteArray())));
+    partialReleases.put(release.getPartition(), release);
+    runs.releaseRuns();
+  }
+
+  private void releasePartition(int partition) {
+    partialReleases.remove(partition);
     PartitionRuns runs = runsByPartition.remove(partition);
     if (runs != null) {
       runs.releaseRuns();

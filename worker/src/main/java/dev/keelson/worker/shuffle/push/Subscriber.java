@@ -127,6 +127,7 @@ final class Subscriber {
         .setSubscription(subscription)
         .setState(state)
         .addAllReleasedPartitions(runs.listReleasedPartitions())
+        .addAllPartialReleases(runs.getPartialReleases())
         .build();
   }
 
