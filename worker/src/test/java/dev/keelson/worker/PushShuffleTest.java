@@ -117,7 +117,7 @@ class PushShuffleTest {
       }
 
       assertThat(workers.leader.waitForSubscription(subscription)).isEqualTo(COMPLETE);
-      assertThat(workers.getMetric(1, "keelson_shuffle_requests_total")).isBetween(2L, 3L);
+      assertThat(workers.getMetric(1, "keelson_shuffle_requests_total")).isBetween(3L, 5L);
     }
   }
 
@@ -135,6 +135,29 @@ class PushShuffleTest {
         workers.runMap(0, JOB, map);
       }
       announceProgress(workers, 1, JOB, JOB.mapCount());
+
+      assertThat(workers.leader.waitForSubscription(subscription)).isEqualTo(COMPLETE);
+      assertReadsRange(workers, 1, JOB, 4, 0, 4, List.of(1));
+    }
+  }
+
+  /** Each map is lost before the next one finishes. */
+  @Test
+  void completesAlthoughTheMapsAreNeverAllAvailable() throws Exception {
+    Subscription subscription = createSubscription(JOB, 4).build();
+    try (TestWorkers workers = new TestWorkers(directory, 2)) {
+      workers.sendCommand(1, BatchCommand.newBuilder().addSubscriptions(subscription));
+      for (int map = 0; map < JOB.mapCount(); map++) {
+        long fetchedBytes = (long) workers.getMetric(1, "keelson_shuffle_fetched_bytes_total");
+        AttemptId output = workers.runMap(0, JOB, map);
+        workers.sendCommand(
+            1,
+            BatchCommand.newBuilder()
+                .addSources(workers.createSources(0))
+                .addMapProgress(createProgress(JOB, 1).setOutputCount((map + 1) * JOB.mapCount())));
+        workers.waitForMetric(1, "keelson_shuffle_fetched_bytes_total", fetchedBytes + 1);
+        workers.sendCommand(0, BatchCommand.newBuilder().addRejections(output));
+      }
 
       assertThat(workers.leader.waitForSubscription(subscription)).isEqualTo(COMPLETE);
       assertReadsRange(workers, 1, JOB, 4, 0, 4, List.of(1));

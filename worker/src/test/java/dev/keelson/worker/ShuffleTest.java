@@ -338,39 +338,6 @@ class ShuffleTest {
     }
   }
 
-  // With 24 maps, a source merges its maps into one answer.
-  @ParameterizedTest
-  @CsvSource({"4", "24"})
-  void keepsPrefetchedMapsAndFetchesOnlyTheRest(int mapCount) throws Exception {
-    TestStages job = new TestStages(mapCount, 500, 64, false);
-    try (TestWorkers workers = new TestWorkers(directory, 3)) {
-      workers.runMap(2, job, 0);
-      for (int map = 1; map < mapCount - 2; map++) {
-        workers.runMap(0, job, map);
-      }
-      prefetchMaps(workers, 2, job);
-      workers.runMap(0, job, mapCount - 2);
-      prefetchMaps(workers, 2, job);
-      workers.stopWorker(0);
-      workers.runMap(1, job, mapCount - 1);
-      workers.sendSources(2, 0, 1);
-
-      assertHasAllRows(workers, List.of(workers.assignReducer(2, job)), job);
-      assertThat(workers.leader.getReports().getStatusesList()).isEmpty();
-    }
-  }
-
-  private static void prefetchMaps(TestWorkers workers, int index, TestStages job)
-      throws Exception {
-    String metric = "keelson_shuffle_fetched_bytes_total";
-    double previousBytes = workers.getMetric(index, metric);
-    workers.sendPrefetch(index, job, 0);
-    for (int pollCount = 0; workers.getMetric(index, metric) <= previousBytes; pollCount++) {
-      assertThat(pollCount).as("polls without a prefetched byte").isLessThan(3000);
-      Thread.sleep(10);
-    }
-  }
-
   // Small outputs are copied into a frame, and large ones are sent as file regions.
   @ParameterizedTest
   @CsvSource({

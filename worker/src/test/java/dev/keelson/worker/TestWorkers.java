@@ -7,7 +7,6 @@ import dev.keelson.protocol.control.BatchCommand;
 import dev.keelson.protocol.control.DirectoryUpdate;
 import dev.keelson.protocol.control.MasterMessage;
 import dev.keelson.protocol.control.OutputSources;
-import dev.keelson.protocol.control.Prefetch;
 import dev.keelson.protocol.control.Registration;
 import dev.keelson.protocol.control.ResultOutput;
 import dev.keelson.protocol.control.SliceHint;
@@ -212,20 +211,6 @@ final class TestWorkers implements AutoCloseable {
   AttemptId assignReducer(int index, TestStages job) {
     return assignTask(
         index, job.createReduceStage(), 0, job.createReduceTask(0, job.partitionCount()));
-  }
-
-  /** Announces the task of {@link #assignReducer}. */
-  void sendPrefetch(int index, TestStages job, Integer... sourceIndexes) {
-    StageDefinition stage = job.createReduceStage();
-    sendCommand(
-        index,
-        BatchCommand.newBuilder()
-            .addStages(stage)
-            .addSources(createSources(sourceIndexes).setIsPartial(true))
-            .addPrefetches(
-                Prefetch.newBuilder()
-                    .setStage(stage.getStage())
-                    .setTask(job.createReduceTask(0, job.partitionCount()))));
   }
 
   /** Waits for the reducers, and returns their rows in ascending order. */

@@ -68,7 +68,6 @@ final class AttemptTracker {
       stage.statistics.recordAssignment(nowMillis);
       // Any worker may cache a broadcast again, as a relay for this task.
       stage.broadcastProducers.forEach(producer -> producer.broadcastEvictionRecipients.clear());
-      task.prefetchWorker = null;
     } else if (assignment.getKind() == Assignment.Kind.DOWNLOAD) {
       assignment.setStoredOutput(Objects.requireNonNull(task.storedOutput));
     }

@@ -60,7 +60,6 @@ public final class BatchScheduler {
   private final AttemptEvacuator attemptEvacuator;
   private final OutputEvacuator outputEvacuator;
   private final OutputEvictor evictor;
-  private final PrefetchPlanner prefetchPlanner;
   private final PushPlanner pushPlanner;
   private final LineageCheckpointer checkpointer;
   private final ProgressReporter progressReporter;
@@ -99,7 +98,6 @@ public final class BatchScheduler {
     monitor = new AttemptMonitor(workers, attempts, outbox);
     stuckReaders = new StuckReaderResolver(workers, attempts, failurePolicy, outbox);
     OutputCopier copier = new OutputCopier(workers, attempts);
-    prefetchPlanner = new PrefetchPlanner(workers, outbox);
     checkpointer = new LineageCheckpointer(workers, copier, outbox);
     attemptEvacuator = new AttemptEvacuator(workers, attempts);
     outputEvacuator = new OutputEvacuator(workers, copier, checkpointer);
@@ -304,7 +302,6 @@ public final class BatchScheduler {
     if (isMaintenanceDue) {
       jobs.values().forEach(job -> FinishedTaskLog.logProgress(job, outbox, nowMillis));
       jobs.values().forEach(job -> pushPlanner.advanceTransfers(job, nowMillis));
-      jobs.values().forEach(prefetchPlanner::advancePrefetches);
       jobs.values().forEach(job -> checkpointer.advanceCheckpoints(job, nowMillis));
       outputEvacuator.evacuateOutputs(jobs.values(), nowMillis);
     }

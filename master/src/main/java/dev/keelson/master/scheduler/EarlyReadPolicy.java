@@ -4,7 +4,8 @@ package dev.keelson.master.scheduler;
  * Decides when the readers of a stage start although some of its outputs are being recovered. A
  * task normally waits until all its inputs are available. If workers are lost faster than their
  * outputs are recovered, that moment never comes. A reader keeps what it has fetched, so one that
- * starts early needs each input only at some time. See journal/preemptible-workers.md.
+ * starts early needs each input only at some time. The owners of a shuffle do the same, so this
+ * matters for broadcasts and ranges of maps. See journal/preemptible-workers.md.
  */
 final class EarlyReadPolicy {
   private static final double MIN_LOSSES_PER_RECOVERY = 0.25;

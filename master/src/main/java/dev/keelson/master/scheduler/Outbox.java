@@ -3,14 +3,9 @@ package dev.keelson.master.scheduler;
 import com.google.protobuf.MessageLite;
 import dev.keelson.protocol.control.BatchCommand;
 import dev.keelson.protocol.control.InputStage;
-import dev.keelson.protocol.control.OutputSources;
-import dev.keelson.protocol.control.Prefetch;
 import dev.keelson.protocol.control.StageDefinition;
 import dev.keelson.protocol.control.StageKey;
-import dev.keelson.protocol.plan.ExchangeSlice;
-import dev.keelson.protocol.plan.Task;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -80,36 +75,9 @@ final class Outbox {
   void sendUnknownSources(ScheduledStage producer, ScheduledWorker worker) {
     if (!producer.sourceRecipients.get(worker.index)) {
       producer.sourceRecipients.set(worker.index);
-      sendSources(producer, worker, producer.outputs.createSources().build());
+      producer.involvedWorkers.set(worker.index);
+      getWorkerCommand(worker).addSources(producer.outputs.createSources());
     }
-  }
-
-  /** Tells {@code recipients} where the outputs of {@code producer} are so far. */
-  void sendPrefetchSources(ScheduledStage producer, Collection<ScheduledWorker> recipients) {
-    if (producer.outstandingTaskCount == 0) {
-      recipients.forEach(worker -> sendUnknownSources(producer, worker));
-      return;
-    }
-    OutputSources sources = producer.outputs.createSources().setIsPartial(true).build();
-    for (ScheduledWorker worker : recipients) {
-      producer.sourceRecipients.clear(worker.index);
-      sendSources(producer, worker, sources);
-    }
-  }
-
-  void sendPrefetch(ScheduledTask task, ScheduledWorker worker, List<ExchangeSlice> slices) {
-    sendDefinition(task.stage, worker);
-    getWorkerCommand(worker)
-        .addPrefetches(
-            Prefetch.newBuilder()
-                .setStage(task.stage.key)
-                .setTaskIndex(task.index)
-                .setTask(Task.newBuilder().addAllSlices(slices)));
-  }
-
-  private void sendSources(ScheduledStage producer, ScheduledWorker worker, OutputSources sources) {
-    producer.involvedWorkers.set(worker.index);
-    getWorkerCommand(worker).addSources(sources);
   }
 
   /** Sends the definition of {@code stage} to {@code worker}, unless it has it. */

@@ -94,6 +94,11 @@ final class OutputTracker {
     return !unavailableOutputs.get(task.index);
   }
 
+  /** Includes the outputs that have been lost since. */
+  int countAddedOutputs() {
+    return sourceVersions.size();
+  }
+
   int countUnavailableOutputs() {
     return unavailableOutputs.cardinality();
   }

@@ -33,11 +33,13 @@ final class OwnerChooser {
    * Returns the owners of each of {@code partitions}, one per shard. It is empty if no worker has
    * space.
    *
+   * @param allowsShards whether several tasks read each partition
    * @param preferredOwners returns the worker that has a partition's other input, or null
    */
   SortedMap<Integer, List<ScheduledWorker>> chooseOwners(
       PushedExchange exchange,
       List<Integer> partitions,
+      boolean allowsShards,
       IntFunction<@Nullable ScheduledWorker> preferredOwners) {
     long requiredBytes =
         MIN_FREE_SPACE_FACTOR
@@ -70,7 +72,8 @@ final class OwnerChooser {
       }
       divideByCapacity(exchange.producer, unplacedPartitions, futureReaders, owners);
     } else {
-      int shardCount = Math.clamp(candidates.size() / partitions.size(), 1, MAX_SHARD_COUNT);
+      int shardCount =
+          Math.clamp(candidates.size() / partitions.size(), 1, allowsShards ? MAX_SHARD_COUNT : 1);
       for (int partition : unplacedPartitions) {
         owners.put(partition, takeNextWorkers(shardCount, candidateSet::contains));
       }

@@ -12,14 +12,15 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
-import java.util.function.IntFunction;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which partitions of a shuffle get owners, and when. A shuffle that exceeds the workers'
- * memory gets them while its maps run. Any other partition that tasks read in ranges gets them when
- * those tasks need it, which includes a recovery. See journal/push-shuffle.md.
+ * memory gets them while its maps run. Any other partition gets them when its tasks need it in
+ * ranges, or wait for some of its maps, as in a recovery. See journal/push-shuffle.md.
  *
  * <p>Invariant: runs are only a copy. If a transfer fails or is overdue, the tasks read the
  * sources, and the rules for lost maps and broken paths apply to them as to any task.
@@ -29,6 +30,16 @@ final class PushPlanner {
   // share of the task memory, and so are still in the page caches, or else from this share of them.
   private static final double MAX_SAMPLED_MEMORY_SHARE = 0.5;
   private static final double MAX_SAMPLED_MAP_SHARE = 0.25;
+
+  // An owner collects a twelfth of its task memory before it writes, which is then 10 KB per file.
+  private static final long MIN_TASK_MEMORY_BYTES_PER_RUN = 128 << 10;
+
+  // Tasks that read whole partitions get owners while at most this share of the maps is missing.
+  private static final double MAX_MISSING_MAP_SHARE = 0.5;
+  // Early rounds cost one request per source and owner. Before a loss, only large answers from many
+  // sources justify them.
+  private static final long MIN_SOURCE_BYTES_PER_OWNER = 128 << 10;
+  private static final int MIN_SOURCE_COUNT = 16;
 
   // With no other work left, a transfer is overdue after this time, plus a multiple of the longest
   // one that has finished.
@@ -86,6 +97,7 @@ final class PushPlanner {
   private boolean exceedsMemory(PushedExchange exchange) {
     return hasSizeEstimate(exchange)
         && hasEnoughPartitions(exchange)
+        && canBufferRuns(exchange)
         && exchange.estimateBytes() >= workers.getTaskMemoryBytes();
   }
 
@@ -105,6 +117,11 @@ final class PushPlanner {
         && exchange.write.getPartitionCount() >= workers.getUsableWorkers().size();
   }
 
+  private boolean canBufferRuns(PushedExchange exchange) {
+    return exchange.write.getPartitionCount() * MIN_TASK_MEMORY_BYTES_PER_RUN
+        <= workers.getTaskMemoryBytes();
+  }
+
   private void subscribeEarly(PushedExchange exchange) {
     List<Integer> partitions =
         IntStream.range(0, exchange.write.getPartitionCount())
@@ -119,13 +136,15 @@ final class PushPlanner {
               .flatMap(stage -> stage.pushedExchanges.values().stream())
               .filter(other -> !other.ownershipsById.isEmpty() && other.listReaders().isEmpty())
               .toList();
-      var _ =
-          subscribePartitions(
+      subscriptions.startSubscriptions(
+          exchange,
+          ownerChooser.chooseOwners(
               exchange,
               partitions,
-              forecastSubPartitionCount(exchange),
-              exchange.producer.isFinished(),
-              partition -> findSiblingOwner(exchange, siblings, partition));
+              true,
+              partition -> findSiblingOwner(exchange, siblings, partition)),
+          forecastSubPartitionCount(exchange),
+          exchange.producer.isFinished());
     }
   }
 
@@ -149,17 +168,49 @@ final class PushPlanner {
         (double) exchange.estimateBytes());
   }
 
-  /** Returns whether the partitions have got owners. */
-  private boolean subscribePartitions(
-      PushedExchange exchange,
-      List<Integer> partitions,
-      int subPartitionCount,
-      boolean isRecovery,
-      IntFunction<@Nullable ScheduledWorker> preferredOwners) {
+  /** Returns whether {@code partitions} have got owners. Those of one task get the same owner. */
+  private boolean subscribeLate(
+      PushedInput input, SortedSet<Integer> partitions, boolean isRecovery) {
+    List<Integer> firstPartitions =
+        partitions.stream()
+            .filter(
+                partition ->
+                    !partitions.contains(partition - 1) || !input.continuesSlice(partition))
+            .toList();
     SortedMap<Integer, List<ScheduledWorker>> owners =
-        ownerChooser.chooseOwners(exchange, partitions, preferredOwners);
-    subscriptions.startSubscriptions(exchange, owners, subPartitionCount, isRecovery);
-    return !owners.isEmpty();
+        ownerChooser.chooseOwners(
+            input.exchange,
+            firstPartitions,
+            input.subPartitionCount > 0,
+            partition -> findInputHolder(input, partition));
+    if (owners.isEmpty()) {
+      return false;
+    }
+    partitions.forEach(
+        partition -> owners.computeIfAbsent(partition, _ -> owners.get(partition - 1)));
+    subscriptions.startSubscriptions(
+        input.exchange, owners, Math.max(1, input.subPartitionCount), isRecovery);
+    return true;
+  }
+
+  /**
+   * Returns whether owners should fetch the available maps while the readers wait for the others.
+   * An owner needs each map only at some time, so it also finishes while workers keep failing.
+   */
+  private boolean shouldOverlapMaps(PushedExchange exchange) {
+    ScheduledStage producer = exchange.producer;
+    int missingCount = producer.outputs.countUnavailableOutputs();
+    int sourceCount = producer.outputs.countSources();
+    return missingCount > 0
+        && canBufferRuns(exchange)
+        && missingCount <= MAX_MISSING_MAP_SHARE * producer.tasks.length
+        && producer.tasks.length > AttemptTracker.MAX_HINTED_MAP_COUNT
+        && (producer.isFinished()
+            || (sourceCount >= MIN_SOURCE_COUNT
+                && exchange.estimateBytes()
+                    >= MIN_SOURCE_BYTES_PER_OWNER
+                        * sourceCount
+                        * workers.getUsableWorkers().size()));
   }
 
   private static @Nullable ScheduledWorker findSiblingOwner(
@@ -232,6 +283,8 @@ final class PushPlanner {
       hasChanged |= !input.routesByPartition.entrySet().containsAll(routes.entrySet());
       input.routesByPartition.clear();
       input.routesByPartition.putAll(routes);
+      // At the end of the maps, the owners must not wait for the next maintenance.
+      subscriptions.announceProgress(input.exchange);
     }
     return hasChanged;
   }
@@ -240,14 +293,15 @@ final class PushPlanner {
     PushedExchange exchange = input.exchange;
     exchange.releaseBrokenOwnerships(outbox);
     Map<Integer, Route> routes = new HashMap<>();
-    if (input.subPartitionCount == 0 && exchange.ownershipsById.isEmpty()) {
+    boolean overlapsMaps = shouldOverlapMaps(exchange);
+    if (input.subPartitionCount == 0 && exchange.ownershipsById.isEmpty() && !overlapsMaps) {
       // The tasks of a formerly pushed exchange may have waited so far.
       input.routesByPartition.keySet().stream()
           .filter(partition -> !listWaitingTasks(input, partition).isEmpty())
           .forEach(partition -> routes.put(partition, Route.SOURCES));
       return routes;
     }
-    List<Integer> unownedPartitions = new ArrayList<>();
+    SortedSet<Integer> unownedPartitions = new TreeSet<>();
     boolean isRecovery = true;
     for (int partition : input.tasksByPartition.keySet()) {
       List<ScheduledTask> tasks =
@@ -257,7 +311,7 @@ final class PushPlanner {
       if (tasks.isEmpty()) {
         continue;
       }
-      Route route = findRoute(input, partition, tasks);
+      Route route = findRoute(input, partition, tasks, overlapsMaps);
       routes.put(partition, route == null ? Route.OWNERS : route);
       if (route == null) {
         unownedPartitions.add(partition);
@@ -267,12 +321,7 @@ final class PushPlanner {
     }
     if (!unownedPartitions.isEmpty()
         && hasSizeEstimate(exchange)
-        && !subscribePartitions(
-            exchange,
-            unownedPartitions,
-            input.subPartitionCount,
-            isRecovery,
-            partition -> findInputHolder(input, partition))) {
+        && !subscribeLate(input, unownedPartitions, isRecovery)) {
       unownedPartitions.forEach(partition -> routes.put(partition, Route.SOURCES));
     }
     return routes;
@@ -286,7 +335,8 @@ final class PushPlanner {
   }
 
   /** Returns the route of a partition without usable runs, or null if it needs new owners. */
-  private @Nullable Route findRoute(PushedInput input, int partition, List<ScheduledTask> tasks) {
+  private @Nullable Route findRoute(
+      PushedInput input, int partition, List<ScheduledTask> tasks, boolean overlapsMaps) {
     boolean hasSuspectOwner = false;
     List<Ownership> overdueOwnerships = new ArrayList<>();
     for (Ownership ownership : input.exchange.getOwnerships(partition)) {
@@ -306,7 +356,7 @@ final class PushPlanner {
     if (input.findCoarseOwnership(partition) instanceof Ownership coarse && !coarse.isComplete()) {
       return coarse.isOverdue ? Route.SOURCES : Route.OWNERS;
     }
-    if (input.routesByPartition.get(partition) == Route.SOURCES) {
+    if (input.routesByPartition.get(partition) == Route.SOURCES && !overlapsMaps) {
       return Route.SOURCES;
     }
     // A replacement needs the suspect workers' maps again, and they may return meanwhile.
@@ -317,7 +367,8 @@ final class PushPlanner {
     }
     // Without owners, each range would fetch the whole partition.
     boolean isWorthOwning =
-        input.subPartitionCount > 0 && !input.exchange.lateFailures.get(partition);
+        (input.subPartitionCount > 0 || overlapsMaps)
+            && !input.exchange.lateFailures.get(partition);
     return isWorthOwning ? null : Route.SOURCES;
   }
 

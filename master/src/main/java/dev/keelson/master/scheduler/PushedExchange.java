@@ -39,6 +39,7 @@ final class PushedExchange {
   long longestTransferMillis = Attempt.NEVER;
   // What the owners were last told, or -1 if one of them has yet to be told.
   int announcedMapCount = -1;
+  int announcedOutputCount;
 
   PushedExchange(ScheduledStage producer, int nodeIndex) {
     this.producer = producer;

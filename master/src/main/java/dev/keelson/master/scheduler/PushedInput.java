@@ -71,6 +71,12 @@ final class PushedInput {
         Math.ceilDiv(slice.getPartitionEnd(), Math.max(1, subPartitionCount)));
   }
 
+  /** Returns whether one task reads both {@code partition} and the one before it. */
+  boolean continuesSlice(int partition) {
+    return tasksByPartition.containsEntry(
+        partition - 1, tasksByPartition.get(partition).getFirst());
+  }
+
   boolean isFineEnough(Ownership ownership) {
     return ownership.getSubPartitionCount() >= subPartitionCount;
   }

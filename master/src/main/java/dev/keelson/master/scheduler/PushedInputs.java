@@ -65,11 +65,6 @@ final class PushedInputs {
     return findOwnership(task, slice) == null && getRoute(task, slice) != Route.DEFERRED;
   }
 
-  /** Returns whether {@code task} gets {@code slice} from owners, now or later. */
-  boolean usesOwners(ScheduledTask task, ExchangeSlice slice) {
-    return getRoute(task, slice) != Route.SOURCES || findOwnership(task, slice) != null;
-  }
-
   /** Returns whether an owner has yet to get a partition that {@code task} reads. */
   boolean awaitsOwners(ScheduledTask task) {
     return !inputsByNodeIndex.isEmpty()

@@ -101,13 +101,10 @@ final class ReadyTasks {
   }
 
   /**
-   * Returns a usable worker that has prefetched the input, holds the largest output that only few
-   * tasks read, or owns the task's partition.
+   * Returns a usable worker that holds the largest output that only few tasks read, or owns the
+   * task's partition.
    */
   private static @Nullable ScheduledWorker findInputHolder(ScheduledTask task) {
-    if (task.prefetchWorker != null && task.prefetchWorker.canRunTasks()) {
-      return task.prefetchWorker;
-    }
     ScheduledWorker holder = findForwardedInputHolder(task);
     return holder != null ? holder : task.stage.pushedInputs.findOwner(task);
   }

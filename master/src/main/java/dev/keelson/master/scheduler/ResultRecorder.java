@@ -184,7 +184,7 @@ final class ResultRecorder {
 
   private void announceCompletion(ScheduledStage stage) {
     stage.job.isLineageStale = true;
-    // The readers that have prefetched need the final versions of the sources.
+    // Blocked readers need the final versions of the sources.
     stage.sourceRecipients.clear();
     outbox.sendCompletion(stage);
   }

@@ -61,8 +61,6 @@ final class ScheduledStage {
   int missingSinkResultCount;
   int attemptCount;
   final UploadingAttempts uploads = new UploadingAttempts();
-  // The outstanding task count of each producer at the latest prefetch round; null without one.
-  int @Nullable [] prefetchMissingCounts;
   CheckpointState checkpointState = CheckpointState.NONE;
   boolean hasHadCheckpoint;
   // Whether a worker has reported that the tasks wait for storage, and therefore read ahead.

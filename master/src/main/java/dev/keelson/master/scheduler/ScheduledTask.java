@@ -39,8 +39,6 @@ final class ScheduledTask {
   // The worker from whose queue the task was moved, and its registration number then.
   @Nullable ScheduledWorker formerWorker;
   int formerRegistrationNumber;
-  // The worker that has been told to prefetch the input of the next attempt.
-  @Nullable ScheduledWorker prefetchWorker;
   // Whether an attempt has failed to read runs, so that the next ones need the sources.
   boolean readsSources;
   // Where durable storage has the output.

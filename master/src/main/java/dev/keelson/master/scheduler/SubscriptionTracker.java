@@ -15,7 +15,7 @@ import java.util.SortedMap;
 
 /** Starts subscriptions, tells their owners how far the maps are, and applies their reports. */
 final class SubscriptionTracker {
-  /** An owner hears of a stage's progress at most this often, however many maps there are. */
+  /** An owner hears of a stage's first runs at most this often, however many maps there are. */
   private static final int MAX_PROGRESS_STEP_COUNT = 128;
 
   private final Outbox outbox;
@@ -89,15 +89,17 @@ final class SubscriptionTracker {
     ScheduledStage producer = exchange.producer;
     int mapCount = producer.tasks.length;
     int availableCount = mapCount - producer.outputs.countUnavailableOutputs();
-    int change = Math.abs(availableCount - exchange.announcedMapCount);
+    int outputCount = producer.outputs.countAddedOutputs();
     boolean isDue =
         exchange.announcedMapCount < 0
             || (availableCount == mapCount) != (exchange.announcedMapCount == mapCount)
-            || change >= Math.ceilDiv(mapCount, MAX_PROGRESS_STEP_COUNT);
-    if (!isDue) {
+            || outputCount - exchange.announcedOutputCount
+                >= (producer.isFinished() ? 1 : Math.ceilDiv(mapCount, MAX_PROGRESS_STEP_COUNT));
+    if (!isDue || exchange.ownershipsById.isEmpty()) {
       return;
     }
     exchange.announcedMapCount = availableCount;
+    exchange.announcedOutputCount = outputCount;
     Set<ScheduledWorker> owners = new LinkedHashSet<>();
     for (Ownership ownership : exchange.ownershipsById.values()) {
       ownership.getShards().stream()
@@ -110,6 +112,7 @@ final class SubscriptionTracker {
             .setAvailableMapCount(availableCount)
             .setNodeIndex(exchange.id.getNodeIndex())
             .setMapCount(mapCount)
+            .setOutputCount(outputCount)
             .setPartitionByteCount(exchange.estimatePartitionBytes())
             .build();
     for (ScheduledWorker owner : owners) {

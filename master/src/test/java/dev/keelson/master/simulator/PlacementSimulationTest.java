@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Which workers run a stage, given what the scheduler has measured and prefetched. */
+/** Which workers run a stage, given what the scheduler has measured. */
 class PlacementSimulationTest {
   private static final Map<String, String> NO_CHECKPOINTS =
       Map.of("batch.lineage-checkpoint.mode", "off");
@@ -175,11 +175,12 @@ class PlacementSimulationTest {
 
     assertThat(assignments)
         .isNotEmpty()
-        .allMatch(assignment -> assignment.getSliceHintsCount() == 0);
+        .flatMap(Assignment::getSliceHintsList)
+        .noneMatch(SliceHint::hasProxyRange);
   }
 
   @Test
-  void rerunsTasksWhereTheirInputWasPrefetched() {
+  void givesOwnersToTheRerunsThatWaitForLostMaps() {
     SimulatedCluster cluster = new SimulatedCluster(1, 10, 4, 1);
     SimulatedJob job = cluster.submitJob(JobShape.createChain(5, 120, 1_000), NO_CHECKPOINTS);
     cluster.waitForProgress(job, 0.7);
@@ -187,11 +188,11 @@ class PlacementSimulationTest {
     cluster.waitForSuccess(job);
 
     // The rack held about 12 outputs of each of stages 1 and 2.
-    assertThat(cluster.metrics.usedPrefetchCount).isGreaterThanOrEqualTo(20);
+    assertThat(cluster.metrics.localRunReadCount).isGreaterThanOrEqualTo(20);
   }
 
   @Test
-  void freesPrefetchedInputsWhenAPausedRackReturns() {
+  void releasesTheRunsOfRerunsWhenAPausedRackReturns() {
     SimulatedCluster cluster = new SimulatedCluster(1, 10, 4, 1);
     JobShape shape = JobShape.createChain(2, 40, 20_000);
     shape.addStage(
@@ -205,9 +206,9 @@ class PlacementSimulationTest {
     cluster.listRackHosts(0).forEach(host -> host.worker.pauseProcess(10_000));
 
     cluster.advanceTime(8_000);
-    assertThat(cluster.hosts).anyMatch(host -> host.worker.hasPrefetches());
+    assertThat(cluster.hosts).anyMatch(host -> host.worker.owner.countPartitions() > 0);
     cluster.advanceTime(8_000);
-    assertThat(cluster.hosts).noneMatch(host -> host.worker.hasPrefetches());
+    assertThat(cluster.hosts).noneMatch(host -> host.worker.owner.countPartitions() > 0);
     cluster.waitForSuccess(job);
   }
 

@@ -45,7 +45,7 @@ class RandomFaultSimulationTest {
         60);
   }
 
-  /** Prefetches, divided stages and limited placements need more than 16 workers. */
+  /** Early transfers, divided stages and limited placements need more than 16 workers. */
   @ParameterizedTest
   @MethodSource("generateFewerSeeds")
   void completesJobsOnMediumCluster(long seed) {

@@ -33,7 +33,7 @@ final class SimulatedOwner {
     State state = State.FETCHING;
     boolean areMapsAvailable;
     long mapBytes;
-    int requestedMapCount;
+    int requestedOutputCount;
     long stalledMillis;
 
     Transfer(Subscription subscription) {
@@ -106,9 +106,12 @@ final class SimulatedOwner {
                   * transfer.countPartitions()
                   / progress.getMapCount();
           transfer.stalledMillis = 0;
-          int newMapCount = progress.getAvailableMapCount() - transfer.requestedMapCount;
-          if (transfer.areMapsAvailable || newMapCount > progress.getMapCount() / ROUND_COUNT) {
-            transfer.requestedMapCount = progress.getAvailableMapCount();
+          int newOutputCount = progress.getOutputCount() - transfer.requestedOutputCount;
+          if (transfer.areMapsAvailable
+              || Math.abs(newOutputCount)
+                  >= Math.min(
+                      progress.getMapCount() / ROUND_COUNT, transfer.runs.getMissingCount())) {
+            transfer.requestedOutputCount = progress.getOutputCount();
             fetchMaps(transfer);
           }
         }

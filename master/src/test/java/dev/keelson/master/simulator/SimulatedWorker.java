@@ -19,7 +19,6 @@ import dev.keelson.protocol.control.HealthReport;
 import dev.keelson.protocol.control.Heartbeat;
 import dev.keelson.protocol.control.InputStage;
 import dev.keelson.protocol.control.MasterMessage;
-import dev.keelson.protocol.control.Prefetch;
 import dev.keelson.protocol.control.Registration;
 import dev.keelson.protocol.control.SliceHint;
 import dev.keelson.protocol.control.StageDefinition;
@@ -90,7 +89,6 @@ final class SimulatedWorker extends SimulatedProcess {
   private final Map<AttemptId, Run> runs = new LinkedHashMap<>();
   private final Map<StageKey, StageDefinition> stages = new HashMap<>();
   private final Map<StageKey, List<Integer>> sources = new HashMap<>();
-  private final Set<Prefetch> prefetches = new HashSet<>();
   private final Map<StageKey, InputFetch> broadcasts = new HashMap<>();
   private AttemptResult lastUpload = AttemptResult.getDefaultInstance();
   private Connection connection;
@@ -185,10 +183,6 @@ final class SimulatedWorker extends SimulatedProcess {
     return runs.size();
   }
 
-  boolean hasPrefetches() {
-    return !prefetches.isEmpty();
-  }
-
   boolean isIdle() {
     return runs.isEmpty();
   }
@@ -271,8 +265,6 @@ final class SimulatedWorker extends SimulatedProcess {
       runs.values().stream().filter(Run::isBlocked).toList().forEach(this::fetchInputs);
     }
     command.getAssignmentsList().forEach(cluster.assignmentListener.andThen(this::addRun));
-    prefetches.removeIf(prefetch -> command.getCompletionsList().contains(prefetch.getStage()));
-    prefetches.addAll(command.getPrefetchesList());
     startRuns();
   }
 
@@ -365,12 +357,6 @@ final class SimulatedWorker extends SimulatedProcess {
     assertThat(stage).as("definition for %s", assignment.getAttempt()).isNotNull();
     Run run = new Run(assignment, stage);
     runs.put(assignment.getAttempt(), run);
-    if (prefetches.removeIf(
-        prefetch ->
-            prefetch.getStage().equals(stage.getStage())
-                && prefetch.getTaskIndex() == assignment.getAttempt().getTaskIndex())) {
-      cluster.metrics.usedPrefetchCount++;
-    }
     if (assignment.getKind() == Assignment.Kind.REPLICATE) {
       SimulatedHost source = connection.leader.getHost(assignment.getSourceWorkerIndexes(0));
       long byteCount = getJob(run).getOutputBytes(stage.getStage().getStageId());
@@ -510,7 +496,8 @@ final class SimulatedWorker extends SimulatedProcess {
   }
 
   private void startRuns() {
-    long runningCount = runs.values().stream().filter(run -> run.isRunning && !run.isUploading()).count();
+    long runningCount =
+        runs.values().stream().filter(run -> run.isRunning && !run.isUploading()).count();
     for (; runningCount < 2L * cluster.slotsPerWorker; runningCount++) {
       // As on a real worker, tiny tasks have as many extra slots as there are regular ones.
       boolean isExtraSlot = runningCount >= cluster.slotsPerWorker;

@@ -19,7 +19,6 @@ final class SimulationMetrics {
   int rejectedCommandCount;
   int rejectedAppendCount;
   long assignmentCount;
-  int usedPrefetchCount;
   int subscriptionCount;
   // The slices that tasks got from owners: from their own worker alone, and also from others.
   int localRunReadCount;

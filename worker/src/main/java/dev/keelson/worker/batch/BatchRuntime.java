@@ -8,7 +8,6 @@ import dev.keelson.protocol.control.Assignment;
 import dev.keelson.protocol.control.AttemptId;
 import dev.keelson.protocol.control.BatchCommand;
 import dev.keelson.protocol.control.BatchReport;
-import dev.keelson.protocol.control.Prefetch;
 import dev.keelson.protocol.control.SliceHint;
 import dev.keelson.protocol.control.StageDefinition;
 import dev.keelson.protocol.control.StageKey;
@@ -69,7 +68,6 @@ public final class BatchRuntime implements AutoCloseable {
   private final OwnedPartitions ownedPartitions;
   private final ShuffleServer server;
   private final InputPrefetcher prefetcher;
-  private final PrefetchedInputs prefetchedInputs;
   private final TaskThreads threads;
   private final SlotPool slots;
   private final UploadSpool spool;
@@ -128,9 +126,7 @@ public final class BatchRuntime implements AutoCloseable {
               scheduleDispatch();
             });
     server = new ShuffleServer(outputs, broadcasts, proxy, ownedPartitions::readRuns);
-    prefetchedInputs = new PrefetchedInputs(fetcher);
-    prefetcher =
-        new InputPrefetcher(fetcher, broadcasts, prefetchedInputs, ownedPartitions, slotCount);
+    prefetcher = new InputPrefetcher(fetcher, broadcasts, ownedPartitions, slotCount);
     threads = new TaskThreads(services.eventLoop(), sharesCore);
     spool = new UploadSpool(services.temporaryDirectory(), slotCount, budget.getUploadSpoolBytes());
     slots = new SlotPool(slotCount, this::startRun);
@@ -163,7 +159,6 @@ public final class BatchRuntime implements AutoCloseable {
   public BatchReport createState() {
     diskMonitor.requestReport();
     stages.values().forEach(stage -> stage.setExpectsCompletion(false));
-    prefetchedInputs.removeStages(_ -> true);
     return reporter.createState(attempts.values(), outputs.listResults()).toBuilder()
         .addAllSubscriptions(ownedPartitions.listStatuses())
         .build();
@@ -243,13 +238,7 @@ public final class BatchRuntime implements AutoCloseable {
     command.getCompletionsList().stream()
         .map(stages::get)
         .filter(Objects::nonNull)
-        .forEach(this::finishStage);
-    for (Prefetch prefetch : command.getPrefetchesList()) {
-      StageRuntime stage = stages.get(prefetch.getStage());
-      if (stage != null) {
-        prefetchedInputs.startPrefetch(stage, prefetch);
-      }
-    }
+        .forEach(StageRuntime::markFinished);
     ownedPartitions.handleCommand(command);
     if (command.getBroadcastEvictionsCount() > 0) {
       evictBroadcasts(command.getBroadcastEvictionsList());
@@ -279,15 +268,8 @@ public final class BatchRuntime implements AutoCloseable {
     dispatchAttempts();
   }
 
-  /** Frees what the stage's tasks shared. Lineage may keep the stage's inputs for much longer. */
-  private void finishStage(StageRuntime stage) {
-    prefetchedInputs.removeStages(stage.getDefinition().getStage()::equals);
-    stage.markFinished();
-  }
-
   private void deleteStageData(Predicate<StageKey> condition) {
     outputs.deleteStages(condition);
-    prefetchedInputs.removeStages(condition);
     broadcasts.removeStages(condition);
     proxy.removeStages(condition);
     ownedPartitions.removeStages(condition);
@@ -641,7 +623,6 @@ public final class BatchRuntime implements AutoCloseable {
     attempts.values().forEach(prefetcher::closeInputs);
     broadcasts.removeStages(_ -> true);
     proxy.removeStages(_ -> true);
-    prefetchedInputs.removeStages(_ -> true);
     ownedPartitions.close();
     localReadLoop.close();
     deletionLoop.close();

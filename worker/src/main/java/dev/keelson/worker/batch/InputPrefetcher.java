@@ -36,18 +36,15 @@ final class InputPrefetcher {
 
   private final ShuffleFetcher fetcher;
   private final BroadcastCache broadcasts;
-  private final PrefetchedInputs prefetchedInputs;
   private final OwnedPartitions ownedPartitions;
   private final int slotCount;
 
   InputPrefetcher(
       ShuffleFetcher fetcher,
       BroadcastCache broadcasts,
-      PrefetchedInputs prefetchedInputs,
       OwnedPartitions ownedPartitions,
       int slotCount) {
     this.ownedPartitions = ownedPartitions;
-    this.prefetchedInputs = prefetchedInputs;
     this.fetcher = fetcher;
     this.broadcasts = broadcasts;
     this.slotCount = slotCount;
@@ -160,7 +157,6 @@ final class InputPrefetcher {
           || read.getMapStart() != firstRead.getMapStart()
           || read.getMapEnd() != firstRead.getMapEnd()
           || attempt.ownedInputs.containsKey(nodeIndex)
-          || prefetchedInputs.containsInput(attempt.getId(), nodeIndex)
           || !Objects.equals(attempt.findHint(nodeIndex), first.findHint(nodeIndex))) {
         break;
       }
@@ -204,12 +200,6 @@ final class InputPrefetcher {
 
   private void openOwnedInput(Attempt attempt, int nodeIndex, SliceRead read) {
     if (attempt.ownedInputs.containsKey(nodeIndex)) {
-      return;
-    }
-    ExchangeInput prefetchedInput =
-        attempt.isTask() ? prefetchedInputs.takeInput(attempt.getId(), nodeIndex) : null;
-    if (prefetchedInput != null) {
-      attempt.ownedInputs.put(nodeIndex, prefetchedInput);
       return;
     }
     List<String> ownerIds = attempt.listOwners(nodeIndex);

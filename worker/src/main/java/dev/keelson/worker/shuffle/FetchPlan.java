@@ -42,16 +42,9 @@ final class FetchPlan {
   /** The workers to ask and what to ask them. */
   record Round(List<String> workerIds, SliceRead read) {}
 
-  enum Mode {
-    UNTIL_COMPLETE,
-    /** Some maps have not finished. After the first round, only changed sources are asked. */
-    PREFETCH
-  }
-
   private final List<String> hintedSources;
   private final @Nullable Supplier<List<String>> ancestorFinder;
   private final Deque<String> unaskedAncestors = new ArrayDeque<>(0);
-  private Mode mode = Mode.UNTIL_COMPLETE;
   private boolean isRelaying;
   // The sources that got outputs after the latest round had started.
   private final Set<String> changedSources = new LinkedHashSet<>();
@@ -80,14 +73,6 @@ final class FetchPlan {
 
   List<String> getHintedSources() {
     return hintedSources;
-  }
-
-  void setMode(Mode newMode) {
-    mode = newMode;
-  }
-
-  boolean isPaused() {
-    return mode == Mode.PREFETCH && hasStarted && changedSources.isEmpty();
   }
 
   void addChangedSources(List<String> workerIds) {
@@ -182,9 +167,7 @@ final class FetchPlan {
     hasStarted = true;
     if (needsAllMaps) {
       return hintedSources.isEmpty()
-          ? new Round(
-              sources,
-              mode == Mode.PREFETCH ? slice.toBuilder().setIsBackground(true).build() : slice)
+          ? new Round(sources, slice)
           : new Round(hintedSources, slice.toBuilder().setIncludesCopies(true).build());
     }
     boolean hasListedAllMaps = hasAskedAll && listedFromMissingCount <= MAX_LISTED_MAP_COUNT;

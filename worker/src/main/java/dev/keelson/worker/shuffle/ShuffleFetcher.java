@@ -118,9 +118,7 @@ public final class ShuffleFetcher {
           input.plan.startRelay();
         }
         input.plan.addChangedSources(changedSources);
-        if (!sources.isPartial()) {
-          input.plan.resetBackoff();
-        }
+        input.plan.resetBackoff();
         advanceInput(input);
       }
     }
@@ -171,22 +169,6 @@ public final class ShuffleFetcher {
   /** Starts to fetch {@code slice}. The caller passes the input to {@link #closeInput} later. */
   public ExchangeInput openInput(SliceRead slice, List<String> hintedSources) {
     return openInput(slice, new FetchPlan(hintedSources, null));
-  }
-
-  /**
-   * As {@link #openInput}, but asks a source again only if it has changed. The input does not
-   * become BLOCKED.
-   */
-  public ExchangeInput startPrefetch(SliceRead slice) {
-    FetchPlan plan = new FetchPlan(List.of(), null);
-    plan.setMode(FetchPlan.Mode.PREFETCH);
-    return openInput(slice, plan);
-  }
-
-  /** Makes a prefetched input behave as one from {@link #openInput}. */
-  public void finishPrefetch(ExchangeInput input) {
-    input.plan.setMode(FetchPlan.Mode.UNTIL_COMPLETE);
-    advanceInput(input);
   }
 
   /** As {@link #openInput}, but first asks the proxies of {@code range}. */
@@ -307,7 +289,6 @@ public final class ShuffleFetcher {
     long nowNanos = System.nanoTime();
     while (input.isIncomplete()
         && !input.isReadingLocally
-        && !input.plan.isPaused()
         && input.pendingReads.keySet().stream().noneMatch(peers::isResponsive)) {
       if (input.plan.isRelaying()) {
         List<Peer> silentRelays = List.copyOf(input.pendingReads.keySet());
@@ -352,8 +333,7 @@ public final class ShuffleFetcher {
 
   /** Returns whether the maps that {@code input} lacks are probably on no reachable worker. */
   private boolean isLossLikely(ExchangeInput input) {
-    return getSourceList(input.getStage()).isPartial()
-        || getSources(input).stream().anyMatch(peers::isUnreachable);
+    return getSources(input).stream().anyMatch(peers::isUnreachable);
   }
 
   private void startRound(ExchangeInput input, List<String> sources, long nowNanos) {
@@ -430,9 +410,7 @@ public final class ShuffleFetcher {
       finishInput(input, State.COMPLETE);
     } else if (input.state == State.BLOCKED && input.getMapCount() > previousMapCount) {
       input.setState(State.FETCHING);
-      if (!getSourceList(input.getStage()).isPartial()) {
-        input.plan.resetBackoff();
-      }
+      input.plan.resetBackoff();
       stateListener.run();
     }
   }

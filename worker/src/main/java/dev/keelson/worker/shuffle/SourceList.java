@@ -8,8 +8,8 @@ import java.util.Map;
 import java.util.Objects;
 
 /** The workers that hold outputs of one stage; see {@link OutputSources}. */
-record SourceList(List<String> workerIds, Map<String, Integer> versions, boolean isPartial) {
-  static final SourceList EMPTY = new SourceList(List.of(), Map.of(), false);
+record SourceList(List<String> workerIds, Map<String, Integer> versions) {
+  static final SourceList EMPTY = new SourceList(List.of(), Map.of());
 
   private static final int UNKNOWN_VERSION = -1;
 
@@ -21,13 +21,13 @@ record SourceList(List<String> workerIds, Map<String, Integer> versions, boolean
         versions.put(workerId, sources.getVersions(index));
       }
     }
-    return new SourceList(List.copyOf(versions.keySet()), versions, sources.getIsPartial());
+    return new SourceList(List.copyOf(versions.keySet()), versions);
   }
 
   SourceList addWorkers(List<String> addedIds) {
     Map<String, Integer> allVersions = new LinkedHashMap<>(versions);
     addedIds.forEach(workerId -> allVersions.putIfAbsent(workerId, UNKNOWN_VERSION));
-    return new SourceList(List.copyOf(allVersions.keySet()), allVersions, isPartial);
+    return new SourceList(List.copyOf(allVersions.keySet()), allVersions);
   }
 
   boolean isFromLeader() {

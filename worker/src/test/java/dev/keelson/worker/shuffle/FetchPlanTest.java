@@ -17,14 +17,11 @@ class FetchPlanTest {
   private final BitSet missingMaps = BitSet.valueOf(new long[] {0b111});
 
   @Test
-  void asksOnlyChangedSourcesAfterAPrefetch() {
-    plan.setMode(FetchPlan.Mode.PREFETCH);
+  void asksOnlyChangedSourcesInTheSecondRound() {
     assertThat(startRound().workerIds()).isEqualTo(SOURCES);
     missingMaps.clear(0, 2);
-    assertThat(plan.isPaused()).isTrue();
 
     plan.addChangedSources(List.of("b"));
-    plan.setMode(FetchPlan.Mode.UNTIL_COMPLETE);
 
     FetchPlan.Round round = startRound();
     assertThat(round.workerIds()).containsExactly("b");

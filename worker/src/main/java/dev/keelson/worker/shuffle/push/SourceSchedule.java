@@ -31,6 +31,12 @@ final class SourceSchedule {
 
   private static final long MAX_RESPONSE_BYTES = 4 << 20;
 
+  // A smaller shuffle has this many rounds all the same, so that most of it overlaps its maps,
+  // unless
+  // its responses would be smaller than this.
+  private static final int MIN_ROUND_COUNT = 3;
+  private static final long MIN_ROUND_RESPONSE_BYTES = 128 << 10;
+
   private static final int MAX_LISTED_MAP_COUNT = 4096;
 
   record Request(String sourceId, SliceRead read) {}
@@ -84,6 +90,12 @@ final class SourceSchedule {
             maxBacklogBytes / Math.max(1, sourceIds.size()),
             MIN_RESPONSE_BYTES,
             MAX_RESPONSE_BYTES);
+    long sourceBytes =
+        mapBytes
+            * (subscription.getMapEnd() - subscription.getMapStart())
+            / Math.max(1, sourceIds.size());
+    responseBytes =
+        Math.clamp(sourceBytes / MIN_ROUND_COUNT, MIN_ROUND_RESPONSE_BYTES, responseBytes);
     return Math.clamp(Math.ceilDiv(responseBytes, mapBytes), 1, MAX_LISTED_MAP_COUNT);
   }
 
@@ -98,8 +110,9 @@ final class SourceSchedule {
 
   void recordProgress(MapProgress progress, List<String> currentSourceIds) {
     setSources(currentSourceIds);
-    listedMaps = List.of();
-    retryCount = 0;
+    if (isIdle()) {
+      listedMaps = List.of();
+    }
     int partitionCount = subscription.getPartitionEnd() - subscription.getPartitionStart();
     mapBytes =
         Math.max(1, progress.getPartitionByteCount() * partitionCount / progress.getMapCount());

@@ -92,6 +92,11 @@ final class Subscriber {
   private long requestCount;
   private State state = State.FETCHING;
   private boolean areMapsAvailable;
+  private int outputCount;
+  // While workers keep failing, the maps are never all available at once. A retry is then due after
+  // as many new outputs as maps were missing after the previous one; -1 until that one has ended.
+  private int retryOutputCount;
+  private int awaitedOutputCount;
   private int idleTickCount;
   private int retryDelayTicks;
   private int stalledTickCount;
@@ -108,6 +113,7 @@ final class Subscriber {
             context.fetcher().getMemoryBudgetBytes() / 2,
             ThreadLocalRandom.current());
     missingMaps.set(subscription.getMapStart(), subscription.getMapEnd());
+    awaitedOutputCount = countAwaitedOutputs();
   }
 
   Subscription getSubscription() {
@@ -137,6 +143,9 @@ final class Subscriber {
     maxReceivedBytes =
         MAX_SIZE_FACTOR * progress.getPartitionByteCount() * partitionCount
             + context.fetcher().getMemoryBudgetBytes();
+    outputCount = progress.getOutputCount();
+    // A new leader counts only the outputs that still exist.
+    retryOutputCount = Math.min(retryOutputCount, outputCount);
     stalledTickCount = 0;
     retryDelayTicks = 0;
     schedule.recordProgress(progress, listSources());
@@ -167,14 +176,26 @@ final class Subscriber {
       state = State.STALLED;
       context.stateListener().accept(this);
     }
-    boolean needsRetry = areMapsAvailable && schedule.isIdle() && !missingMaps.isEmpty();
+    if (awaitedOutputCount < 0 && schedule.isIdle()) {
+      awaitedOutputCount = countAwaitedOutputs();
+    }
+    boolean needsRetry =
+        schedule.isIdle()
+            && !missingMaps.isEmpty()
+            && (areMapsAvailable || outputCount - retryOutputCount >= awaitedOutputCount);
     idleTickCount = needsRetry ? idleTickCount + 1 : 0;
     if (idleTickCount > retryDelayTicks + schedule.getSourceCount() / SOURCES_PER_RETRY_TICK) {
       idleTickCount = 0;
       retryDelayTicks = 2 * retryDelayTicks + 1;
+      retryOutputCount = outputCount;
+      awaitedOutputCount = -1;
       schedule.startRetry(missingMaps, listSources());
       advanceTransfer();
     }
+  }
+
+  private int countAwaitedOutputs() {
+    return missingMaps.cardinality() * subscription.getShardCount();
   }
 
   private void advanceTransfer() {
