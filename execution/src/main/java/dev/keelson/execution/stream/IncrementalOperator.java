@@ -24,6 +24,7 @@ import dev.keelson.execution.stream.state.KeyedRows;
 import dev.keelson.execution.stream.state.KeyedStateStore;
 import dev.keelson.execution.stream.state.StateKeys;
 import dev.keelson.protocol.plan.IncrementalNode;
+import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.plan.TimeBound;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -41,7 +42,8 @@ import org.jspecify.annotations.Nullable;
  * <p>It buffers changes and applies those of one input at a time: it reads the stored rows of the
  * changed keys, evaluates the body before and after the change, and emits the difference. A key
  * whose rows exceed memory is read in pieces, and the buffers spill. A {@link ChangeEvaluator}
- * replaces the evaluation of the most common bodies.
+ * replaces the evaluation of the most common bodies, and {@link LargeKeys} that of keys with many
+ * rows.
  *
  * <p>The rows between two barriers may be in no result, so an aggregate that overflows on them must
  * not fail the job. After such an error, the operator holds its input until the barrier, or, with
@@ -79,6 +81,7 @@ final class IncrementalOperator implements Operator {
   private final @Nullable BodyFragment reducer;
   private final @Nullable OverflowRows overflow;
   private final @Nullable ChangeEvaluator evaluator;
+  private final @Nullable LargeKeys largeKeys;
   private final List<DataType> outputTypes;
   private final BatchConsumer output;
   private final OperatorContext context;
@@ -113,10 +116,10 @@ final class IncrementalOperator implements Operator {
   IncrementalOperator(
       OperatorSpecification specification,
       OperatorState state,
-      @Nullable ChangeEvaluator evaluator,
+      boolean isGeneral,
       LongSupplier effectiveWatermarkMicros,
       BooleanSupplier isBarrierPartial) {
-    this.evaluator = evaluator;
+    this.evaluator = isGeneral ? null : ChangeEvaluator.findEvaluator(specification).orElse(null);
     this.isBarrierPartial = isBarrierPartial;
     this.effectiveWatermarkMicros = effectiveWatermarkMicros;
     this.state = state;
@@ -163,6 +166,17 @@ final class IncrementalOperator implements Operator {
             && specification.node().getStream().getDefersErrorsInVersion()
             && !node.hasRowExpiry()
             && !node.hasListExpiry();
+    largeKeys =
+        canDeferErrors && reducer == null
+            ? new LargeKeys(
+                isGeneral || storesBodyOutput() || node.hasListExpiry()
+                    ? PlanNode.getDefaultInstance()
+                    : body.getOnlyOperator(),
+                inputs.getFirst().stored,
+                Changes.removeWeightType(outputTypes),
+                state,
+                context)
+            : null;
     if (state.hasRestoredStore(StoreNames.HELD_CHANGES)) {
       var _ = openHeldChanges();
     }
@@ -247,7 +261,23 @@ final class IncrementalOperator implements Operator {
     return deferredChanges;
   }
 
-  private void deferChanges(List<RowBatch> insertions, List<RowBatch> deletions) {
+  private void deferKeyChanges(RowBatch changes, KeelsonException error) {
+    deferChanges(
+        List.of(Changes.removeWeights(Changes.selectRows(changes, Changes.INSERTION))),
+        List.of(Changes.removeWeights(Changes.selectRows(changes, Changes.DELETION))),
+        error);
+  }
+
+  /**
+   * Throws {@code error}, which the changes have caused, unless later changes may still undo it.
+   */
+  private void deferChanges(
+      List<RowBatch> insertions, List<RowBatch> deletions, KeelsonException error) {
+    if (!canDeferErrors
+        || isAtBarrier
+        || error.getErrorCode().getCategory() != ErrorCode.Category.DATA) {
+      throw error;
+    }
     insertions.forEach(rows -> deferRows(rows, Changes.INSERTION));
     deletions.forEach(rows -> deferRows(rows, Changes.DELETION));
   }
@@ -391,6 +421,18 @@ final class IncrementalOperator implements Operator {
         return OptionalLong.empty();
       }
       Selection changed = selections.get(inputs.indexOf(input));
+      if (largeKeys != null
+          && largeKeys
+                  .applyChanges(
+                      keys, insertions.size(), changed, this::emitRows, this::deferKeyChanges)
+                  .orElse(null)
+              instanceof LargeKeys.Remainder rest) {
+        return OptionalLong.of(
+            rest.readRowCount()
+                + (rest.insertions().isEmpty() && rest.deletions().isEmpty()
+                    ? 0
+                    : evaluateKeys(input, rest.insertions(), rest.deletions())));
+      }
       boolean readsChangedInput =
           !input.definition.getIsLinear() && (evaluator == null || evaluator.readsChangedInput());
       List<Selection> readSelections =
@@ -427,12 +469,7 @@ final class IncrementalOperator implements Operator {
             computeNewRows(input, rows.get(inputs.indexOf(input)), insertions, deletions, scope);
         newResult = computeNewResult(rows, input, newRows, scope);
       } catch (KeelsonException e) {
-        if (!canDeferErrors
-            || isAtBarrier
-            || e.getErrorCode().getCategory() != ErrorCode.Category.DATA) {
-          throw e;
-        }
-        deferChanges(insertions, deletions);
+        deferChanges(insertions, deletions, e);
         return OptionalLong.of(readRowCount);
       }
       RowSource neededRows = emitDifference(rows, input, newRows, newResult, scope);

@@ -68,6 +68,10 @@ final class StoredInput {
     return types;
   }
 
+  List<DataType> getKeyTypes() {
+    return keyTypes;
+  }
+
   /** Returns the keys of {@code batches}, with the key index of each row. */
   KeySet collectKeys(List<RowBatch> batches) {
     int rowCount = batches.stream().mapToInt(RowBatch::getRowCount).sum();
@@ -110,6 +114,10 @@ final class StoredInput {
     return new Selection(keys, state.openLists(keys.encoded()), scope);
   }
 
+  Selection selectLists(RowBatch distinctKeys, SpillScope scope) {
+    return selectLists(createKeySet(output -> output.addBatch(distinctKeys)), scope);
+  }
+
   /** Returns nothing if {@code keys} must be divided before their lists can be selected. */
   Optional<Selection> trySelectLists(KeySet keys, SpillScope scope) {
     return state
@@ -149,7 +157,7 @@ final class StoredInput {
   }
 
   private void compactRows(RowBatch distinctKeys, SpillScope scope) {
-    Selection selection = selectLists(createKeySet(output -> output.addBatch(distinctKeys)), scope);
+    Selection selection = selectLists(distinctKeys, scope);
     if (!selection.needsSplit()) {
       selection.replaceRows(selection.readRows());
       return;

@@ -12,7 +12,6 @@ import dev.keelson.execution.join.JoinOperator;
 import dev.keelson.execution.stream.RelationKinds.Kind;
 import dev.keelson.execution.stream.bounded.BoundedJoinInput;
 import dev.keelson.execution.stream.bounded.RefreshedJoin;
-import dev.keelson.execution.stream.change.ChangeEvaluator;
 import dev.keelson.execution.stream.change.UpsertOperator;
 import dev.keelson.execution.stream.state.Futures;
 import dev.keelson.protocol.control.Barrier;
@@ -228,15 +227,11 @@ public final class StreamFragment implements AutoCloseable {
     if (specification.node().getStream().getIncremental().hasSlicedWindows()) {
       return new SlicedWindowOperator(specification, state, () -> effectiveWatermarkMicros);
     }
-    ChangeEvaluator evaluator =
-        settings.getUsesGeneralOperators()
-            ? null
-            : ChangeEvaluator.findEvaluator(specification).orElse(null);
     incrementalOperators.add(
         new IncrementalOperator(
             specification,
             state,
-            evaluator,
+            settings.getUsesGeneralOperators(),
             () -> effectiveWatermarkMicros,
             () -> lastBarrier.getIsPartial()));
     return incrementalOperators.getLast();

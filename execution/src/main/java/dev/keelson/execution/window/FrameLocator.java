@@ -16,7 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Computes the frames of one call. It receives every chunk, in order. */
-final class FrameLocator {
+public final class FrameLocator {
   /** Computes one bound of each row's frame, within the row's partition. */
   @FunctionalInterface
   interface Bound {
@@ -52,7 +52,7 @@ final class FrameLocator {
             || (isPeerPartition && endKind == FrameBound.Kind.CURRENT_ROW));
   }
 
-  private static boolean hasMonthOffset(FrameBound bound) {
+  public static boolean hasMonthOffset(FrameBound bound) {
     return bound.getOffset().getType().equals(TypeCodec.encodeType(DataType.INTERVAL_MONTH));
   }
 
@@ -139,7 +139,7 @@ final class FrameLocator {
   }
 
   /** Returns the signed number of rows or groups from the current one. */
-  private static long getDistance(FrameBound bound) {
+  public static long getDistance(FrameBound bound) {
     if (bound.getKind() == FrameBound.Kind.CURRENT_ROW) {
       return 0;
     }

@@ -117,7 +117,7 @@ class BackfillTest {
   }
 
   @Test
-  void recomputesOnlyLostTasksAfterPauseFailoverAndWorkerLoss() throws Exception {
+  void continuesLoggedStagesAfterPauseFailoverAndWorkerLoss() throws Exception {
     String query =
         "SELECT a.k AS x, SUM(a.v + b.v) AS y, MAX(a.id) AS z FROM a JOIN b ON a.id % 500000 = b.id GROUP BY a.k";
     appendRows("a", 0, 1_500_000);

@@ -57,6 +57,14 @@ public final class BodyFragment {
         .toList();
   }
 
+  /**
+   * Returns the operator between the body's input and its result, or the default instance if it has
+   * several.
+   */
+  public PlanNode getOnlyOperator() {
+    return fragment.getNodesCount() == 3 ? fragment.getNodes(1) : PlanNode.getDefaultInstance();
+  }
+
   public boolean hasNode(Predicate<PlanNode> isSelected) {
     return fragment.getNodesList().stream().anyMatch(isSelected);
   }

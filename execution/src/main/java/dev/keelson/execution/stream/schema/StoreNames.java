@@ -26,6 +26,9 @@ public final class StoreNames {
 
   public static final String OVERFLOW_BOUNDS = "overflow-bounds";
 
+  /** The pages of the keys whose rows are in trees instead of the list of their input. */
+  public static final String ORDERED_ROWS = "ordered-rows";
+
   /** For each key of a changelog, its position and its current row. */
   public static final String LATEST_CHANGES = "latest-changes";
 

@@ -84,6 +84,14 @@ public final class RowCodec {
     return rows.build();
   }
 
+  /** Decodes the rows up to the end of {@code input}. */
+  public static RowBatch decodeRows(List<DataType> types, ByteReader input) {
+    RowBatchBuilder rows =
+        RowBatchBuilder.forTypes(types, Math.min(256, input.getRemainingBytes() / types.size()));
+    appendRows(input, rows);
+    return rows.build();
+  }
+
   /** Decodes rows of at least one column until {@code input} ends. */
   static void appendRows(ByteReader input, RowBatchBuilder rows) {
     while (input.hasRemaining()) {

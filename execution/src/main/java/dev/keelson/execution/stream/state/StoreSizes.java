@@ -22,6 +22,14 @@ public record StoreSizes(long minRunBytes, long maxMemoryBytes, long maxIndexByt
   public static final StoreSizes DEFAULT =
       new StoreSizes(256 << 10, 512L << 20, getMachineMemoryBytes() / 4);
 
+  /**
+   * Returns the most rows in a leaf of a key's ordered rows. With tiny runs, small keys have deep
+   * trees.
+   */
+  public int getLeafRowCount() {
+    return Math.clamp(minRunBytes >> 11, 2, 128);
+  }
+
   /** In a container, returns its limit. */
   private static long getMachineMemoryBytes() {
     return ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean())
