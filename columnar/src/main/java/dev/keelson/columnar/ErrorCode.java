@@ -22,6 +22,8 @@ public enum ErrorCode {
   FUNCTION_FAILED(Category.DATA),
   ACCESS_DENIED(Category.DATA),
   SINK_CONFLICT(Category.DATA),
+  /** Another cluster has fenced this one from the table, so no write of this one can arrive. */
+  SINK_TAKEN_OVER(Category.DATA),
   ROW_REJECTED(Category.DATA),
 
   OUT_OF_MEMORY(Category.RESOURCE),
@@ -65,6 +67,9 @@ public enum ErrorCode {
 
   /** Returns whether a table itself has refused a commit, so that no worker could apply it. */
   public boolean isSinkRejection() {
-    return this == ROW_REJECTED || this == SINK_CONFLICT || this == SCHEMA_MISMATCH;
+    return this == ROW_REJECTED
+        || this == SINK_CONFLICT
+        || this == SINK_TAKEN_OVER
+        || this == SCHEMA_MISMATCH;
   }
 }

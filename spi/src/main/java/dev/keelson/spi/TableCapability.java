@@ -61,6 +61,8 @@ public enum TableCapability {
   /** The source expects calls of {@link TableSource.Unbounded#reportVisiblePositions}. */
   REPORTS_POSITIONS,
 
+  /** The unbounded source implements {@link TableSource.Unbounded#replayRecords}. */
+  REPLAYS_RECORDS,
   /** The sink refuses the modes {@code REPLACE} and {@code OVERWRITE}. */
   IS_APPEND_ONLY,
 

@@ -8,6 +8,7 @@ import dev.keelson.columnar.MemoryReservation;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.TableCopy;
 import dev.keelson.spi.read.MalformedRecordHandler;
+import dev.keelson.spi.read.RowOrigins;
 import dev.keelson.spi.read.SplitReader;
 import dev.keelson.spi.read.StreamReader;
 import dev.keelson.spi.read.TableCopier;
@@ -17,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.OptionalLong;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 
@@ -213,5 +215,22 @@ public sealed interface TableSource {
         int readerCount,
         Map<String, ByteString> positions,
         MalformedRecordHandler malformedRecordHandler);
+
+    /**
+     * Emits the share of one of {@code readerCount} readers in the records between two sets of
+     * checkpointed positions, and returns its count of records. It waits for an unreachable table.
+     *
+     * @param outputFactory returns the consumer of the rows that have the given origins
+     */
+    default long replayRecords(
+        int[] columns,
+        int readerIndex,
+        int readerCount,
+        Map<String, ByteString> startPositions,
+        Map<String, ByteString> endPositions,
+        MalformedRecordHandler malformedRecordHandler,
+        Function<RowOrigins, BatchConsumer> outputFactory) {
+      throw new UnsupportedOperationException("The table lacks the capability REPLAYS_RECORDS");
+    }
   }
 }

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
@@ -148,6 +149,21 @@ public final class KeelsonClient implements AutoCloseable {
   /** Ends a stream job, which keeps its last checkpoint. */
   public JobStatus stopJob(String jobId) {
     return postJobAction(jobId, "stop");
+  }
+
+  /**
+   * Copies the last checkpoint of a stream job to a savepoint, and waits until that is complete.
+   */
+  public SavepointStatus createSavepoint(String jobId) {
+    SavepointRequest request = new SavepointRequest(UUID.randomUUID().toString());
+    while (true) {
+      SavepointStatus status =
+          connection.send(
+              getJobPath(jobId) + "/savepoint", request, RESPONSE_TIMEOUT, SavepointStatus.class);
+      if (status.complete()) {
+        return status;
+      }
+    }
   }
 
   /**

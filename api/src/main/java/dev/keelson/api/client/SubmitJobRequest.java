@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param options job options, and the values of {@code ${key}} in string literals
  * @param baseDirectory the absolute directory against which relative paths in {@code script}
  *     resolve
- * @param resumeJobId the ended stream job whose last checkpoint and sinks the new job takes over
+ * @param resumeJobId the ended stream job whose last checkpoint and sinks the new job takes over,
+ *     or the URI of a savepoint
  * @param replace true if that job is running, and is to stop in the decision that starts the new
  *     job
  */

@@ -6,6 +6,7 @@ import dev.keelson.api.client.JobLog;
 import dev.keelson.api.client.JobState;
 import dev.keelson.api.client.JobStatus;
 import dev.keelson.api.client.KeelsonClient;
+import dev.keelson.api.client.SavepointStatus;
 import dev.keelson.cli.error.CommandException;
 import dev.keelson.cli.output.JobReport;
 import dev.keelson.cli.output.TextTable;
@@ -145,6 +146,20 @@ public final class JobCommand {
         options,
         client -> client.stopJob(jobId),
         status -> status.state() == JobState.STOPPED);
+  }
+
+  @Command(
+      name = "savepoint",
+      description =
+          "Copies a stream job's state to a savepoint, and prints the URI for 'run --resume'.")
+  void createSavepoint(
+      @Parameters(paramLabel = "JOB_ID", description = JOB_ID_DESCRIPTION) String jobId,
+      @Mixin ListOptions options)
+      throws IOException {
+    try (KeelsonClient client = options.connection.createClient()) {
+      SavepointStatus savepoint = client.createSavepoint(jobId);
+      print(options, savepoint, output -> output.println(savepoint.uri()));
+    }
   }
 
   @Command(

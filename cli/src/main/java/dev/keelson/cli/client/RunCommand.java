@@ -54,9 +54,9 @@ public final class RunCommand implements Callable<Integer> {
 
   @Option(
       names = "--resume",
-      paramLabel = "JOB_ID",
+      paramLabel = "JOB_ID|SAVEPOINT",
       description =
-          "Continue from the last checkpoint of an ended stream job and take over its sinks.")
+          "Continue an ended stream job, or the URI of a savepoint, and take over its sinks.")
   private @Nullable String resumeJobId;
 
   @Option(

@@ -73,6 +73,8 @@ public sealed class KafkaConnector implements Connector permits UpsertKafkaConne
                 mode != RecordLayout.Mode.ROWS,
                 TableCapability.OMITS_UNCHANGED_VALUES,
                 mode == RecordLayout.Mode.CHANGE_EVENTS,
+                TableCapability.REPLAYS_RECORDS,
+                mode == RecordLayout.Mode.ROWS,
                 TableCapability.REPORTS_POSITIONS,
                 table.containsOptions(OffsetSelector.GROUP_ID)),
             Boolean::booleanValue)

@@ -2,6 +2,7 @@ package dev.keelson.connectors.kafka;
 
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
+import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.Field;
 import dev.keelson.connectors.encoding.Messages;
 import dev.keelson.connectors.kafka.metadata.KafkaTable;
@@ -15,12 +16,14 @@ import dev.keelson.connectors.kafka.read.TopicReader;
 import dev.keelson.protocol.connector.KafkaRange;
 import dev.keelson.spi.TableSource;
 import dev.keelson.spi.read.MalformedRecordHandler;
+import dev.keelson.spi.read.RowOrigins;
 import dev.keelson.spi.read.StreamReader;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -142,6 +145,36 @@ record KafkaStreamSource(
                 index -> Math.floorMod((long) name.hashCode() + index, readerCount) == readerIndex,
                 topicPositions,
                 handler));
+  }
+
+  @Override
+  public long replayRecords(
+      int[] columnIndexes,
+      int readerIndex,
+      int readerCount,
+      Map<String, ByteString> startPositions,
+      Map<String, ByteString> endPositions,
+      MalformedRecordHandler handler,
+      Function<RowOrigins, BatchConsumer> outputFactory) {
+    List<Field> columns = Arrays.stream(columnIndexes).mapToObj(getColumns()::get).toList();
+    List<String> names = endPositions.keySet().stream().sorted().toList();
+    Map<String, Map<String, ByteString>> endsByTopic = new TreeMap<>();
+    for (int index = readerIndex; index < names.size(); index += readerCount) {
+      String name = names.get(index);
+      if (!endPositions.getOrDefault(name, ByteString.EMPTY).equals(startPositions.get(name))) {
+        endsByTopic
+            .computeIfAbsent(TopicSet.getTopicName(name), _ -> new HashMap<>())
+            .put(name, endPositions.get(name));
+      }
+    }
+    long recordCount = 0;
+    for (Map.Entry<String, Map<String, ByteString>> ends : endsByTopic.entrySet()) {
+      try (TopicReader reader =
+          new TopicReader(topics.getTopic(ends.getKey()), layout, columns, handler, options)) {
+        recordCount += reader.readRanges(startPositions, ends.getValue(), outputFactory);
+      }
+    }
+    return recordCount;
   }
 
   private KafkaStreamReader openTopic(

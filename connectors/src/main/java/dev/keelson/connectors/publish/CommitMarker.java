@@ -1,9 +1,9 @@
 package dev.keelson.connectors.publish;
 
-import com.google.protobuf.ByteString;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
-import dev.keelson.columnar.RowHasher;
+import dev.keelson.protocol.control.SinkMarker;
+import dev.keelson.spi.PendingWrites;
 import dev.keelson.spi.publish.SinkCommit;
 
 /**
@@ -16,11 +16,12 @@ public record CommitMarker(long sequenceNumber, long digest) {
   public static final CommitMarker NONE = new CommitMarker(0, 0);
 
   public static CommitMarker ofCommit(SinkCommit commit) {
-    long digest = 0;
-    for (ByteString write : commit.pendingWrites()) {
-      digest += RowHasher.hashBytes(write.toByteArray(), 0, write.size());
-    }
-    return new CommitMarker(commit.sequenceNumber(), digest >>> 1);
+    return new CommitMarker(
+        commit.sequenceNumber(), PendingWrites.computeDigest(commit.pendingWrites()));
+  }
+
+  public SinkMarker toSinkMarker() {
+    return SinkMarker.newBuilder().setSequenceNumber(sequenceNumber).setDigest(digest).build();
   }
 
   /**

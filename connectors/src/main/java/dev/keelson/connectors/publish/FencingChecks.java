@@ -15,6 +15,12 @@ public final class FencingChecks {
   public static void checkToken(
       FencingToken token, long tableEpoch, long tableAttempt, String tableName) {
     if (token.isBefore(tableEpoch, tableAttempt)) {
+      if (tableAttempt == FencingToken.TAKEOVER_ATTEMPT) {
+        throw new KeelsonException(
+            ErrorCode.SINK_TAKEN_OVER,
+            "Another cluster has resumed a savepoint of the job that wrote %s, so the table rejects this cluster. To write it again, stop the other cluster's job, create the file raft/restored in these masters' directories and restart them"
+                .formatted(tableName));
+      }
       throw new KeelsonException(
           ErrorCode.STALE_EPOCH,
           "%s has seen epoch %d, attempt %d, and rejects epoch %d, attempt %d. If the masters were restored from a backup, create the file raft/restored in their directories and restart them"

@@ -41,6 +41,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.Stream;
+import java.util.zip.CRC32C;
 
 /**
  * Reads the bounded tables of one stream task. The first task of a stage copies their rows to the
@@ -211,22 +212,28 @@ public final class BoundedScans implements TableAccess {
     try (ObjectUpload upload = environment.files().objectStore().createUpload(uri)) {
       BatchEncoder encoder = new BatchEncoder();
       ByteWriter chunk = new ByteWriter(1024);
+      CRC32C checksum = new CRC32C();
       rows.emitRows(
           batch -> {
             encoder.writeBlock(batch, chunk);
             if (chunk.getSize() >= MIN_CHUNK_BYTES) {
-              writeChunk(chunk, upload);
+              writeChunk(chunk, upload, checksum);
             }
             output.addBatch(batch);
           });
       if (chunk.getSize() > 0) {
-        writeChunk(chunk, upload);
+        writeChunk(chunk, upload, checksum);
       }
-      return ScanCopy.newBuilder().setUri(uri).setByteCount(upload.complete().length());
+      return ScanCopy.newBuilder()
+          .setUri(uri)
+          .setByteCount(upload.complete().length())
+          .setCrc32C((int) checksum.getValue());
     }
   }
 
-  private static void writeChunk(ByteWriter chunk, ObjectUpload upload) {
+  private static void writeChunk(ByteWriter chunk, ObjectUpload upload, CRC32C checksum) {
+    checksum.update(Ints.toByteArray(chunk.getSize()));
+    checksum.update(chunk.getArray(), 0, chunk.getSize());
     upload.write(Ints.toByteArray(chunk.getSize()), 0, Integer.BYTES);
     upload.write(chunk.getArray(), 0, chunk.getSize());
     chunk.setSize(0);
@@ -249,7 +256,15 @@ public final class BoundedScans implements TableAccess {
       int byteCount = Ints.fromByteArray(readBytes(object, position, Integer.BYTES));
       ByteReader chunk = new ByteReader(readBytes(object, position + Integer.BYTES, byteCount));
       while (chunk.hasRemaining()) {
-        decoder.readBlock(chunk);
+        try {
+          decoder.readBlock(chunk);
+        } catch (KeelsonException e) {
+          // The leader repairs the file that a failure names.
+          throw new KeelsonException(
+              e.getErrorCode(),
+              "Cannot read the table copy %s: %s".formatted(copy.getUri(), e.getMessage()),
+              e);
+        }
         output.addBatch(decoder.buildBatch());
       }
       position += Integer.BYTES + (long) byteCount;

@@ -15,6 +15,8 @@ import dev.keelson.protocol.control.Barrier;
 import dev.keelson.protocol.control.TaskSnapshot;
 import dev.keelson.protocol.plan.Fragment;
 import dev.keelson.protocol.plan.SourceNode;
+import dev.keelson.spi.Connectors;
+import dev.keelson.spi.TableCapability;
 import dev.keelson.spi.TableColumns;
 import dev.keelson.spi.read.FieldPath;
 import dev.keelson.spi.read.MalformedRecordHandler;
@@ -52,6 +54,7 @@ public final class SourceFilter implements MalformedRecordHandler {
   private final TimeRanges expiredTimes;
   private final boolean hasExpiredTimes;
 
+  private final Optional<InputChecksum> checksum;
   private long effectiveWatermarkMicros = NO_TIME;
 
   private SourceFilter(Fragment plan, StreamFragment fragment, int sourceIndex) {
@@ -60,6 +63,10 @@ public final class SourceFilter implements MalformedRecordHandler {
         TypeCodec.decodeFields(
             source.getColumnsList().stream().map(source.getTable()::getColumns).toList());
     this.fragment = fragment;
+    this.checksum =
+        fragment.isPlanStateful() && Connectors.hasCapability(source.getTable(), TableCapability.REPLAYS_RECORDS)
+            ? Optional.of(new InputChecksum(columns.size()))
+            : Optional.empty();
     this.expiredTimes = fragment.findExpiredTimes();
     this.hasExpiredTimes = !expiredTimes.isEmpty();
     this.watermarks = new WatermarkTracker(source, InstantSource.system(), System::nanoTime);
@@ -125,6 +132,9 @@ public final class SourceFilter implements MalformedRecordHandler {
       LongColumn times = getEventTimes(batch);
       watermarks.addEventTimes(times, origins);
       rows = source.getHasVersions() ? batch : removeLateRows(batch, times, origins);
+    }
+    if (checksum.isPresent()) {
+      checksum.get().addRows(rows);
     }
     fragment.addBatch(sourceIndex, rows);
   }
@@ -261,6 +271,7 @@ public final class SourceFilter implements MalformedRecordHandler {
 
   /** Adds the figures since the previous snapshot. */
   public void addToSnapshot(TaskSnapshot.Builder snapshot) {
+    checksum.ifPresent(sum -> snapshot.setInputChecksum(sum.takeValue()));
 
     if (source.hasTimeColumn()) {
       snapshot.setEventTime(watermarks.getProgress());

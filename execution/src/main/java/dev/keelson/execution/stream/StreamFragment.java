@@ -51,6 +51,7 @@ public final class StreamFragment implements AutoCloseable {
   private final StreamSettings settings;
   private final RelationKinds kinds;
   private final int stageId;
+private final boolean isPlanStateful;
   private final FragmentRunner runner;
   private final DeadLetterWriter deadLetters;
   private long effectiveWatermarkMicros = Long.MIN_VALUE;
@@ -72,6 +73,7 @@ public final class StreamFragment implements AutoCloseable {
     this.settings = plan.getSettings();
     this.kinds = new RelationKinds(plan);
     this.stageId = stageId;
+this.isPlanStateful = plan.getStagesList().stream().flatMap(stage -> stage.getFragment().getNodesList().stream()).anyMatch(node -> !node.getStream().getOperatorId().isEmpty());
     this.environment = environment;
     this.context = context;
     this.deadLetters =
@@ -253,7 +255,10 @@ public final class StreamFragment implements AutoCloseable {
     boundedInputs.forEach(input -> input.verifyChecksum(environment.checkpoint()));
   }
 
-  public DeadLetterWriter getDeadLetters() {
+  /** Returns whether any stage of the job has state. */
+boolean isPlanStateful() { return isPlanStateful; }
+
+public DeadLetterWriter getDeadLetters() {
     return deadLetters;
   }
 

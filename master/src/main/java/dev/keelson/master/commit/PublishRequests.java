@@ -187,6 +187,19 @@ public final class PublishRequests {
         .build();
   }
 
+  /**
+   * Returns the request for the markers of {@code ownerId} in the sinks of a job that is not yet in
+   * the log.
+   */
+  public static PublishRequest createMarkerRequest(
+      LeaderContext context, String jobId, Submission submission, String ownerId) {
+    return createBuilder(context, submission)
+        .setOperation(PublishRequest.Operation.READ_MARKERS)
+        .setJobId(jobId)
+        .setOwnerId(ownerId)
+        .build();
+  }
+
   /** Returns the deletion of what a finished job has staged for commits that were never decided. */
   public static PublishRequest createDeletionRequest(LeaderContext context, JobRecord job) {
     PublishRequest.Builder request =

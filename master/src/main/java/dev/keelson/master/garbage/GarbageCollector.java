@@ -9,6 +9,7 @@ import dev.keelson.master.commit.PartialCheckpoints;
 import dev.keelson.master.commit.PublishRequests;
 import dev.keelson.master.request.LoadKeyArchive;
 import dev.keelson.master.request.RequestArchive;
+import dev.keelson.master.savepoint.SavepointDirectory;
 import dev.keelson.master.state.BlobStore;
 import dev.keelson.master.state.FinishedQueries;
 import dev.keelson.master.state.JobRecordSizes;
@@ -37,6 +38,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -86,6 +88,7 @@ public final class GarbageCollector {
   private final Set<String> resweptJobIds = ConcurrentHashMap.newKeySet();
   private long nextScanMillis;
   private Predicate<JobRecord> isResultInUse = _ -> false;
+  private Supplier<Set<String>> pinnedUris = Set::of;
 
   /**
    * Creates a collector.
@@ -146,6 +149,11 @@ public final class GarbageCollector {
     isResultInUse = isInUse;
   }
 
+  /** Delays the deletion of the supplied files. It must precede the first pass. */
+  public void retainFiles(Supplier<Set<String>> uris) {
+    pinnedUris = uris;
+  }
+
   /** Sweeps ended jobs again, because a worker that still ran them has returned. Thread-safe. */
   public void requestSweeps(List<String> jobIds) {
     resweptJobIds.addAll(jobIds);
@@ -177,7 +185,11 @@ public final class GarbageCollector {
     }
     droppedTables.sweepTables(catalog, nowMillis);
     Sweep.Builder sweep = Sweep.newBuilder();
+    Set<String> retainedUris = pinnedUris.get();
     for (Garbage garbage : garbageEntries) {
+      if (mayDeleteAny(garbage, retainedUris)) {
+        continue;
+      }
       List<Long> delaysMillis =
           garbage.getDirectoryUrisCount() > 0
               ? DIRECTORY_SWEEP_DELAYS_MILLIS
@@ -240,6 +252,15 @@ public final class GarbageCollector {
     if (!sweep.build().equals(Sweep.getDefaultInstance())) {
       context.log().appendRecord(LogRecord.newBuilder().setSweep(sweep));
     }
+  }
+
+  private static boolean mayDeleteAny(Garbage garbage, Set<String> uris) {
+    return !uris.isEmpty()
+        && (garbage.hasStoredUris()
+            || garbage.getFileUrisList().stream().anyMatch(uris::contains)
+            || garbage.getDirectoryUrisList().stream()
+                .anyMatch(
+                    directory -> uris.stream().anyMatch(uri -> uri.startsWith(directory + "/"))));
   }
 
   /** Omits the queries that need no sweep. */
@@ -366,6 +387,10 @@ public final class GarbageCollector {
 
   private void deleteGarbage(Garbage garbage) {
     readStoredUris(garbage).ifPresent(this::deleteFiles);
+    garbage
+        .getDirectoryJobIdsList()
+        .forEach(
+            jobId -> SavepointDirectory.locateDirectory(context, jobId).deletePeriodicSavepoints());
     garbage
         .getBlobJobIdsList()
         .forEach(

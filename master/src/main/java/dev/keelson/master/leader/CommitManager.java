@@ -233,17 +233,22 @@ final class CommitManager {
     }
   }
 
-  private void callPublisher(Submission submission, PublishRequest request) {
-    if (!tryCallPublisher(submission, request, WORKER_TIMEOUT)) {
-      throw new KeelsonException(
-          ErrorCode.SERVICE_UNAVAILABLE,
-          "Cannot access %s: no worker was alive for %d s"
-              .formatted(submission.getTableIdentitiesList(), WORKER_TIMEOUT.toSeconds()));
-    }
+  PublishResponse callPublisher(Submission submission, PublishRequest request) {
+    return tryCallPublisher(submission, request, WORKER_TIMEOUT)
+        .orElseThrow(
+            () ->
+                new KeelsonException(
+                    ErrorCode.SERVICE_UNAVAILABLE,
+                    "Cannot access %s: no worker was alive for %d s"
+                        .formatted(
+                            submission.getSinksCount() == 0
+                                ? "the state files"
+                                : submission.getTableIdentitiesList(),
+                            WORKER_TIMEOUT.toSeconds())));
   }
 
-  /** Throws the request's failure, or returns false if no worker was available in time. */
-  private boolean tryCallPublisher(
+  /** Throws the request's failure, or returns nothing if no worker was available in time. */
+  private Optional<PublishResponse> tryCallPublisher(
       Submission submission, PublishRequest request, Duration workerTimeout) {
     long deadlineMillis = streamLoop.getNowMillis() + workerTimeout.toMillis();
     Optional<PublishResponse> response =
@@ -258,7 +263,7 @@ final class CommitManager {
       Failure failure = response.get().getFailure();
       throw new KeelsonException(FailureCodec.getErrorCode(failure), failure.getMessage());
     }
-    return response.isPresent();
+    return response;
   }
 
   /** Returns the longest time in milliseconds until the next call. */

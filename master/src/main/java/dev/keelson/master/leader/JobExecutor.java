@@ -73,6 +73,11 @@ final class JobExecutor {
     return lastTaskByJobId.containsKey(jobId);
   }
 
+  /** Returns the executor of work whose failure does not fail a job. */
+  Executor getThreads() {
+    return threads;
+  }
+
   LeaderEnvironment.StepPlanner getPlanner() {
     return planner;
   }

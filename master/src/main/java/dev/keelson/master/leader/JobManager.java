@@ -6,6 +6,7 @@ import dev.keelson.master.commit.LeaderContext;
 import dev.keelson.master.commit.ReadIsolation;
 import dev.keelson.master.commit.Retrier;
 import dev.keelson.master.raft.LeadershipLostException;
+import dev.keelson.master.savepoint.Savepoints;
 import dev.keelson.master.state.BlobStore;
 import dev.keelson.master.state.DeferredSubmission;
 import dev.keelson.master.state.JobRecords;
@@ -47,6 +48,7 @@ public final class JobManager {
   private final CommitManager commits;
   private final BatchJobManager batchJobs;
   private final StreamJobManager streamJobs;
+  private final Savepoints savepoints;
 
   JobManager(
       LeaderContext context,
@@ -60,14 +62,24 @@ public final class JobManager {
     this.executor = executor;
     this.sessions = machines.sessions();
     this.readIsolation = readIsolation;
+    savepoints =
+        new Savepoints(
+            context,
+            (submission, request) -> getCommits().callPublisher(submission, request),
+            executor.getThreads());
     streamJobs =
-        new StreamJobManager(context, machines, executor, readIsolation, new ScheduledBackfills());
+        new StreamJobManager(
+            context, machines, executor, readIsolation, new ScheduledBackfills(), savepoints);
     commits = new CommitManager(context, machines, executor, readIsolation, streamJobs);
     batchJobs = new BatchJobManager(context, machines, executor, commits, groups);
   }
 
   CommitManager getCommits() {
     return commits;
+  }
+
+  Savepoints getSavepoints() {
+    return savepoints;
   }
 
   StreamJobManager getStreamJobs() {
@@ -141,7 +153,15 @@ public final class JobManager {
     JobPlan plan = readPlan(job);
     StreamCheckpoint checkpoint =
         context.blobs().readBlob(job.getLastCommit().getContent(), StreamCheckpoint.parser());
+    List<StreamCheckpoint> earlierCheckpoints =
+        job.getPendingCommitsList().stream()
+            .filter(commit -> commit.getCheckpointId() < checkpoint.getCheckpointId())
+            .map(commit -> context.blobs().readBlob(commit.getContent(), StreamCheckpoint.parser()))
+            .toList();
     streamJobs.addJob(job, plan, checkpoint, true);
+    // An earlier leader may have decided these without storing their records.
+    earlierCheckpoints.forEach(earlier -> streamJobs.recordCommit(job.getJobId(), earlier));
+    streamJobs.recordCommit(job.getJobId(), checkpoint);
     // The check may wait for a broker, which must not delay the recovery of other jobs.
     executor.executeConcurrently(
         job.getJobId(),

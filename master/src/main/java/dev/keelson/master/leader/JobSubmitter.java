@@ -1,5 +1,7 @@
 package dev.keelson.master.leader;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Maps;
 import dev.keelson.api.client.EditReport;
 import dev.keelson.api.client.SubmitJobRequest;
@@ -20,6 +22,7 @@ import dev.keelson.master.request.LoadKeys;
 import dev.keelson.master.request.RequestGate;
 import dev.keelson.master.request.RequestRefusedException;
 import dev.keelson.master.request.RequestRefusedException.Reason;
+import dev.keelson.master.savepoint.SavepointTakeover;
 import dev.keelson.master.state.CatalogConflict;
 import dev.keelson.master.state.DecisionLog;
 import dev.keelson.master.state.DeferredSubmission;
@@ -318,8 +321,19 @@ public final class JobSubmitter {
       SubmissionLimiter.Permit permit,
       Consumer<Submission.Builder> editor)
       throws InterruptedException {
-    views.checkResume(request);
     Instant now = Instant.now();
+    if (SavepointTakeover.isSavepointUri(request.resumeJobId())) {
+      SavepointTakeover takeover =
+          jobs.getSavepoints().createTakeover(requireNonNull(request.resumeJobId()));
+      SubmitJobRequest resume = request.withResumeJobId(takeover.findLastJobId().orElse(null));
+      if (resume.resumeJobId() != null) {
+        return tryCreateJob(resume, requester, permit, editor);
+      }
+      try (PlannedSubmission planned = planner.planTakeover(resume, now, requester, takeover)) {
+        return trySubmit(planned, now, permit, editor);
+      }
+    }
+    views.checkResume(request);
     try (PlannedSubmission planned =
         request.replacesRunningJob()
             ? planner.planEdit(request, now, requester)

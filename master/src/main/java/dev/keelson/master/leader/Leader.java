@@ -123,6 +123,7 @@ public final class Leader {
     resultReader = new ResultReader(context, operations);
     tokenRecorder = new TokenRecorder(context);
     garbageCollector.retainResults(resultReader.getLeases()::isLeased);
+    garbageCollector.retainFiles(jobs.getSavepoints()::listPinnedUris);
   }
 
   void start() {
@@ -221,6 +222,7 @@ public final class Leader {
         Thread.sleep(GARBAGE_INTERVAL);
         try {
           if (rollbackDetector.isLogCurrent()) {
+            jobs.getSavepoints().startDueSavepoints(System.currentTimeMillis());
             catalog.maintainCatalog();
           }
           garbageCollector.collectGarbage(loop.getNowMillis());

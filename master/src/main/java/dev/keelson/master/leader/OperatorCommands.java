@@ -2,6 +2,7 @@ package dev.keelson.master.leader;
 
 import dev.keelson.api.client.JobState;
 import dev.keelson.api.client.JobStatus;
+import dev.keelson.api.client.SavepointStatus;
 import dev.keelson.master.commit.CommitRecords;
 import dev.keelson.master.commit.LeaderContext;
 import dev.keelson.master.raft.RaftMember;
@@ -74,6 +75,12 @@ public final class OperatorCommands {
     context.log().appendRecord(LogRecord.newBuilder().setJobId(jobId).setIsStopRequested(true));
     loop.execute(() -> jobs.requestStop(jobId));
     return statusReporter.awaitJobStatus(jobId, STOP_WAIT);
+  }
+
+  public SavepointStatus requestSavepoint(String jobId, String requestId)
+      throws InterruptedException {
+    return jobs.getSavepoints()
+        .requestSavepoint(statusReporter.getJob(jobId).getJobId(), requestId);
   }
 
   public JobStatus deleteJob(String jobId) throws InterruptedException {

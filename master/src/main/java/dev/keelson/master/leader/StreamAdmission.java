@@ -14,8 +14,10 @@ import dev.keelson.master.migration.stream.PlannedResume;
 import dev.keelson.master.migration.stream.StoredStreams;
 import dev.keelson.master.request.RequestRefusedException;
 import dev.keelson.master.request.RequestRefusedException.Reason;
+import dev.keelson.master.savepoint.SavepointTakeover;
 import dev.keelson.master.state.BlobStore;
 import dev.keelson.master.state.JobRecords;
+import dev.keelson.master.stream.ReplayRules;
 import dev.keelson.master.stream.VersionRanges;
 import dev.keelson.master.stream.edit.AddedHistories;
 import dev.keelson.master.stream.edit.SinkMapping;
@@ -76,10 +78,12 @@ final class StreamAdmission {
     String resumedJobId = request.resumeJobId();
     return resumedJobId == null
         ? StreamCheckpoint.getDefaultInstance()
-        : context
-            .blobs()
-            .readBlob(
-                getResumableJob(request).getLastCommit().getContent(), StreamCheckpoint.parser());
+        : ReplayRules.getVisibleCheckpoint(
+            context
+                .blobs()
+                .readBlob(
+                    getResumableJob(request).getLastCommit().getContent(),
+                    StreamCheckpoint.parser()));
   }
 
   boolean resumesUnchangedScript(SubmitJobRequest request) {
@@ -284,6 +288,18 @@ final class StreamAdmission {
       checkStoredValues(resume, submission.build());
     }
     StreamCheckpoint checkpoint = stream.checkpoint();
+    if (checkpoint.getPlanDigest() != ReplayRules.computePlanDigest(stream.plan())) {
+      if (checkpoint.hasReplay()) {
+        throw createRefusal(
+            predecessor,
+            new IncompatibleResumeException(
+                "it has not finished its replay from a savepoint; resume it unchanged, and edit it afterwards"));
+      }
+      // The edit has changed the state, even if the next one restores the plan before any
+      // checkpoint.
+      checkpoint = checkpoint.toBuilder().clearReplayStartCheckpointId().build();
+      stream = new ResumedStream(stream.plan(), checkpoint, stream.warnings());
+    }
     addStateDescription(stream.plan(), submission);
     if (ResumedStream.getReloadMode(resume.plan()) == ReloadMode.FALSE) {
       JobPrivileges.addRetainedTables(
@@ -302,6 +318,23 @@ final class StreamAdmission {
       addUnpublishedCommits(jobId, resume, sinks, submission);
     }
     return stream;
+  }
+
+  /**
+   * Adds the checkpoint of a savepoint to {@code submission}, and returns what the job is to run.
+   */
+  ResumedStream addSavepointCommit(
+      String jobId, StreamPlan plan, SavepointTakeover takeover, Submission.Builder submission)
+      throws InterruptedException {
+    checkStreamExclusivity(submission.build());
+    StreamCheckpoint checkpoint = takeover.takeOverSinks(jobId, plan, submission.build());
+    submission
+        .putAllPinMillis(
+            Maps.filterValues(
+                VersionRanges.computePins(checkpoint, plan),
+                pinMillis -> pinMillis < Long.MAX_VALUE))
+        .setResumedCommit(createCommit(jobId, checkpoint));
+    return new ResumedStream(takeover.adaptPlan(plan, submission), checkpoint, List.of());
   }
 
   private void addUnpublishedCommits(
@@ -510,7 +543,9 @@ final class StreamAdmission {
    * then.
    */
   void checkStreamExclusivity(Submission submission) {
-    if (submission.hasResumedCommit() && !submission.hasReplacedJobEnd()) {
+    if (!submission.getResumedJobId().isEmpty()
+        && submission.hasResumedCommit()
+        && !submission.hasReplacedJobEnd()) {
       var _ = getResumableJob(submission.getResumedJobId());
     }
     for (JobRecord other : context.state().getJobs().listUnfinishedJobs()) {

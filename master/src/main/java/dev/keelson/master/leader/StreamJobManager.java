@@ -12,6 +12,8 @@ import dev.keelson.master.commit.Retrier;
 import dev.keelson.master.garbage.CheckpointGarbage;
 import dev.keelson.master.migration.stream.StoredStreams;
 import dev.keelson.master.raft.LeaderLog;
+import dev.keelson.master.savepoint.CommitRecorder;
+import dev.keelson.master.savepoint.Savepoints;
 import dev.keelson.master.state.JobRecords;
 import dev.keelson.master.stream.PublicationMonitor;
 import dev.keelson.master.stream.StreamAction;
@@ -78,7 +80,9 @@ final class StreamJobManager {
     int loggedRestartCount;
     JobSummary lastSummary = JobSummary.EMPTY;
     StreamPlan plan = StreamPlan.getDefaultInstance();
+    StreamPlan deployedPlan = StreamPlan.getDefaultInstance();
     Optional<CatalogInputs> catalogInputs = Optional.empty();
+    Optional<CommitRecorder> commitRecorder = Optional.empty();
     boolean isViewStatement;
 
     /**
@@ -98,6 +102,7 @@ final class StreamJobManager {
   private final JobExecutor executor;
   private final ReadIsolation readIsolation;
   private final BackfillRunner backfills;
+  private final Savepoints savepoints;
   private final Map<String, ManagedJob> jobs = new HashMap<>();
   private final Map<String, StreamAction.DecideCheckpoint> deferredDecisionsByJobId =
       new HashMap<>();
@@ -107,8 +112,10 @@ final class StreamJobManager {
       StateMachines machines,
       JobExecutor executor,
       ReadIsolation readIsolation,
-      BackfillRunner backfills) {
+      BackfillRunner backfills,
+      Savepoints savepoints) {
     this.backfills = backfills;
+    this.savepoints = savepoints;
     this.readIsolation = readIsolation;
     this.context = context;
     this.loop = machines.loop();
@@ -137,6 +144,8 @@ final class StreamJobManager {
     managedJob.unknownLagEndMillis =
         checkpoint.getCheckpointId() == 0 ? 0 : loop.getNowMillis() + MAX_UNKNOWN_LAG_MILLIS;
     managedJob.plan = plan.getStream();
+    managedJob.deployedPlan = deployedPlan.getStream();
+    managedJob.commitRecorder = savepoints.addJob(job, deployedPlan);
     managedJob.isViewStatement = plan.hasViewJob() && !plan.getViewJob().hasFreshnessMillis();
     jobs.put(jobId, managedJob);
     Set<String> tableUris = VersionRanges.listFollowedTables(plan.getStream());
@@ -221,6 +230,7 @@ final class StreamJobManager {
     jobs.remove(jobId);
     deferredDecisionsByJobId.remove(jobId);
     readIsolation.removeMonitor(jobId);
+    savepoints.removeJob(jobId);
     coordinator.removeJob(jobId);
   }
 
@@ -317,10 +327,15 @@ final class StreamJobManager {
         switch (action) {
           case StreamAction.DecideCheckpoint decision -> decision.jobId();
           case StreamAction.FailJob failure -> failure.jobId();
+          case StreamAction.RestoreState restore -> restore.jobId();
           default -> "";
         };
     if (jobs.get(jobId) instanceof ManagedJob job && job.isTrial) {
-      job.trialResult = Optional.of(action);
+      job.trialResult =
+          Optional.of(
+              action instanceof StreamAction.RestoreState restore
+                  ? new StreamAction.FailJob(jobId, restore.cause())
+                  : action);
       return true;
     }
     return false;
@@ -338,6 +353,7 @@ final class StreamJobManager {
       case StreamAction.StartBackfill start ->
           loop.execute(() -> backfills.startBackfill(start.jobId(), start.backfill()));
       case StreamAction.EndBackfill end -> loop.execute(() -> backfills.endBackfill(end.jobId()));
+      case StreamAction.RestoreState restore -> startRestore(restore);
       case StreamAction.LogFailures request ->
           context
               .log()
@@ -361,6 +377,36 @@ final class StreamJobManager {
           executor.executeSequentially(jobId, createDecisionTask(decision));
       case CatalogInputs.Changing _ -> deferredDecisionsByJobId.put(jobId, decision);
       case CatalogInputs.Replaced(Failure failure) -> failJob(jobId, failure);
+    }
+  }
+
+  private void startRestore(StreamAction.RestoreState action) {
+    if (jobs.get(action.jobId()) instanceof ManagedJob job) {
+      executor.executeSequentially(
+          action.jobId(),
+          () -> {
+            StreamAction.DecideCheckpoint decision =
+                savepoints.restoreState(action, job.deployedPlan);
+            if (decision.checkpoint().getCheckpointId() > action.checkpoint().getCheckpointId()) {
+              logCheckpoint(decision, Map.of());
+            }
+            continueFromCheckpoint(decision);
+          });
+    }
+  }
+
+  private void continueFromCheckpoint(StreamAction.DecideCheckpoint decision) {
+    streamLoop.execute(
+        () ->
+            coordinator.handleRestore(
+                decision.jobId(), decision.checkpoint(), loop.getNowMillis()));
+  }
+
+  /** Stores the source positions of a decided checkpoint in the background. */
+  synchronized void recordCommit(String jobId, StreamCheckpoint checkpoint) {
+    if (jobs.get(jobId) instanceof ManagedJob job
+        && checkpoint.getExecution().getJobId().equals(jobId)) {
+      job.commitRecorder.ifPresent(recorder -> recorder.addCheckpoint(checkpoint));
     }
   }
 
@@ -395,6 +441,26 @@ final class StreamJobManager {
   private void decideCheckpoint(StreamAction.DecideCheckpoint action, Map<String, Long> pins)
       throws InterruptedException {
     String jobId = action.jobId();
+    if (action.checkpoint().hasReplay()) {
+      StreamAction.DecideCheckpoint completed =
+          Retrier.createForOutages(context, jobId)
+              .call(
+                  "Reading the commit records",
+                  () -> savepoints.getReplays().completeDecision(action));
+      logCheckpoint(completed, pins);
+      continueFromCheckpoint(completed);
+    } else {
+      logCheckpoint(action, pins);
+      streamLoop.execute(
+          () ->
+              coordinator.handleDecision(
+                  jobId, action.checkpoint().getCheckpointId(), loop.getNowMillis()));
+    }
+  }
+
+  private void logCheckpoint(StreamAction.DecideCheckpoint action, Map<String, Long> pins)
+      throws InterruptedException {
+    String jobId = action.jobId();
     StreamCheckpoint checkpoint = action.checkpoint();
     Blob content =
         Retrier.createForOutages(context, jobId)
@@ -423,8 +489,15 @@ final class StreamJobManager {
                         .setCommit(commit)
                         .setGarbage(garbage)
                         .putAllPinMillis(pins)));
-    streamLoop.execute(
-        () -> coordinator.handleDecision(jobId, checkpoint.getCheckpointId(), loop.getNowMillis()));
+    // The record has had no effect if the job had ended.
+    if (context
+        .state()
+        .getJobs()
+        .findJob(jobId)
+        .filter(job -> job.getLastCommit().getCheckpointId() == checkpoint.getCheckpointId())
+        .isPresent()) {
+      recordCommit(jobId, checkpoint);
+    }
   }
 
   private void failJob(String jobId, Failure failure) {

@@ -16,6 +16,7 @@ import dev.keelson.master.planning.ConcurrentWriters;
 import dev.keelson.master.planning.FirstStepPlanner;
 import dev.keelson.master.planning.PlanSizes;
 import dev.keelson.master.planning.PlanningSupervisor;
+import dev.keelson.master.savepoint.SavepointTakeover;
 import dev.keelson.master.state.BlobStore;
 import dev.keelson.master.stream.resume.ResumedStream;
 import dev.keelson.master.stream.resume.StatefulOperator;
@@ -100,7 +101,17 @@ final class SubmissionPlanner {
   PlannedSubmission planSubmission(
       SubmitJobRequest request, Instant now, SubmissionRequester requester)
       throws InterruptedException {
-    return planSubmission(request, now, requester, false);
+    return planSubmission(request, now, requester, false, Optional.empty());
+  }
+
+  /** Plans a script that resumes no job, and continues the savepoint of {@code takeover}. */
+  PlannedSubmission planTakeover(
+      SubmitJobRequest request,
+      Instant now,
+      SubmissionRequester requester,
+      SavepointTakeover takeover)
+      throws InterruptedException {
+    return planSubmission(request, now, requester, false, Optional.of(takeover));
   }
 
   /**
@@ -109,16 +120,20 @@ final class SubmissionPlanner {
    */
   PlannedSubmission planEdit(SubmitJobRequest request, Instant now, SubmissionRequester requester)
       throws InterruptedException {
-    return planSubmission(request, now, requester, true);
+    return planSubmission(request, now, requester, true, Optional.empty());
   }
 
   private PlannedSubmission planSubmission(
-      SubmitJobRequest request, Instant now, SubmissionRequester requester, boolean isEdit)
+      SubmitJobRequest request,
+      Instant now,
+      SubmissionRequester requester,
+      boolean isEdit,
+      Optional<SavepointTakeover> takeover)
       throws InterruptedException {
     String jobId = context.jobIds().reserveId(now);
     PinnedTables.Session pins = context.pinnedTables().openSession();
     try {
-      return planSubmission(jobId, now, request, requester, pins, isEdit);
+      return planSubmission(jobId, now, request, requester, pins, isEdit, takeover);
     } catch (InterruptedException | RuntimeException | Error e) {
       releaseReservations(jobId, pins);
       throw e;
@@ -131,7 +146,8 @@ final class SubmissionPlanner {
       SubmitJobRequest request,
       SubmissionRequester requester,
       PinnedTables.Session pins,
-      boolean isEdit)
+      boolean isEdit,
+      Optional<SavepointTakeover> takeover)
       throws InterruptedException {
     Optional<ClusterShape> shape = findClusterShape();
     StreamCheckpoint checkpoint = streamAdmission.readResumedCheckpoint(request);
@@ -247,6 +263,12 @@ final class SubmissionPlanner {
         commits.addColumns(
             jobId, submission.build(), StreamEditor.listMissingColumns(context, plan));
       }
+    }
+    if (takeover.isPresent()) {
+      ResumedStream resumed =
+          streamAdmission.addSavepointCommit(jobId, plan.getStream(), takeover.get(), submission);
+      plan = plan.toBuilder().setStream(resumed.plan()).build();
+      checkpoint = resumed.checkpoint();
     }
     commits.verifySinks(jobId, submission.build(), checkpoint);
     boolean hasNoFiles = plan.getSinksCount() == 0 && !refersToJobDirectory(plan, jobId);

@@ -12,6 +12,8 @@ import dev.keelson.api.client.JobState;
 import dev.keelson.api.client.JobStatus;
 import dev.keelson.api.client.ReplaceMasterRequest;
 import dev.keelson.api.client.ResultPage;
+import dev.keelson.api.client.SavepointRequest;
+import dev.keelson.api.client.SavepointStatus;
 import dev.keelson.api.client.SessionStatus;
 import dev.keelson.api.client.SubmitJobRequest;
 import dev.keelson.api.client.SubmitJobResponse;
@@ -24,6 +26,7 @@ import dev.keelson.master.leader.Leader;
 import dev.keelson.master.request.RequestRefusedException;
 import dev.keelson.master.request.RequestRefusedException.Reason;
 import dev.keelson.master.result.ResultReader;
+import dev.keelson.master.savepoint.SavepointTakeover;
 import dev.keelson.master.state.JobRecords;
 import dev.keelson.master.state.RequestStore;
 import dev.keelson.protocol.http.Role;
@@ -117,6 +120,7 @@ final class ApiRoutes {
             "/api/v1/jobs/{id}/stop",
             Role.SUBMITTER,
             request -> masters.getLeader().getCommands().stopJob(request.id())),
+        new Route("POST", "/api/v1/jobs/{id}/savepoint", Role.SUBMITTER, this::requestSavepoint),
         new Route(
             "POST",
             "/api/v1/jobs/{id}/resolve",
@@ -154,10 +158,21 @@ final class ApiRoutes {
   private EditReport checkEdit(Request request) throws IOException, InterruptedException {
     SubmitJobRequest body = readSubmission(request);
     checkRequest(body.resumeJobId() != null, "resumeJobId is missing");
+    checkRequest(
+        !SavepointTakeover.isSavepointUri(body.resumeJobId()),
+        "resumeJobId is a savepoint; expected the id of a job to compare with");
     return masters
         .getLeader()
         .getSubmitter()
         .checkEdit(body, request.caller().user(), request.http()::isDisconnected);
+  }
+
+  private SavepointStatus requestSavepoint(Request request)
+      throws IOException, InterruptedException {
+    String requestId =
+        Objects.requireNonNullElse(request.readBody(SavepointRequest.class).requestId(), "");
+    checkRequest(!requestId.isBlank(), "requestId is missing");
+    return masters.getLeader().getCommands().requestSavepoint(request.id(), requestId);
   }
 
   private SubmitJobRequest readSubmission(Request request) throws IOException {
@@ -183,7 +198,15 @@ final class ApiRoutes {
     checkRequest(
         !request.caller().isRestricted() || !requestId.startsWith(ViewRequests.ID_PREFIX),
         "requestId starts with %s, which the leader reserves".formatted(ViewRequests.ID_PREFIX));
-    if (body.resumeJobId() instanceof String jobId) {
+    if (SavepointTakeover.isSavepointUri(body.resumeJobId())) {
+      checkRequest(!body.replacesRunningJob(), "replace is true, but resumeJobId is a savepoint");
+      // A savepoint has no owner that this cluster knows, and no grant covers its state.
+      if (request.caller().isRestricted()) {
+        throw new RequestRefusedException(
+            Reason.FORBIDDEN,
+            "Only an operator or a shared token may resume a savepoint; resume the job by its id");
+      }
+    } else if (body.resumeJobId() instanceof String jobId) {
       checkJobAccess(request.caller(), jobId, Role.SUBMITTER);
     }
     return body.withOptions(options);

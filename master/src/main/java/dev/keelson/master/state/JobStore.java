@@ -220,6 +220,7 @@ public final class JobStore implements StateComponent {
     JobRecord predecessor = jobs.get(record.getSubmission().getResumedJobId());
     if (predecessor == null
         ? record.getSubmission().hasResumedCommit()
+            && !record.getSubmission().getResumedJobId().isEmpty()
         : predecessor.getIsDeleted()) {
       return; // The resumed job has expired or is deleted, so its state files are garbage.
     }

@@ -69,8 +69,12 @@ final class JobTransitions {
           job,
           record,
           "INFO",
-          "Resumes job %s from checkpoint %d"
-              .formatted(submission.getResumedJobId(), job.getLastCommit().getCheckpointId()));
+          "Resumes %s from checkpoint %d"
+              .formatted(
+                  submission.getResumedJobId().isEmpty()
+                      ? "a savepoint"
+                      : "job " + submission.getResumedJobId(),
+                  job.getLastCommit().getCheckpointId()));
     }
     if (submission.hasImmediateCommit()) {
       finishImmediately(job, record, sequenceNumber);

@@ -27,9 +27,11 @@ public final class CheckpointAssembler {
   private static final int MAX_GARBAGE_EPOCH_COUNT = 16;
 
   private final StreamJobDefinition job;
+  private final long planDigest;
 
   CheckpointAssembler(StreamJobDefinition job) {
     this.job = job;
+    planDigest = ReplayRules.computePlanDigest(job.plan().getStream());
   }
 
   /** Returns the size of each object that {@code checkpoint} refers to, by URI. */
@@ -45,6 +47,10 @@ public final class CheckpointAssembler {
         .forEach(copy -> byteCounts.put(copy.getUri(), copy.getByteCount()));
     listPositionFiles(checkpoint)
         .forEach(file -> byteCounts.put(file.getUri(), file.getByteCount()));
+    if (checkpoint.hasReplay()) {
+      byteCounts.put(checkpoint.getReplay().getRecordsUri(), 0L);
+      byteCounts.putAll(listStateFiles(checkpoint.getReplay().getDamagedCheckpoint()));
+    }
     return byteCounts;
   }
 
@@ -121,6 +127,7 @@ public final class CheckpointAssembler {
             previous.getDeadLetterCount()
                 + snapshots.stream().mapToLong(TaskSnapshot::getDeadLetterCount).sum());
     VersionRanges.advanceRanges(previous, snapshots, builder);
+    ReplayRules.addEvidence(previous, snapshots, planDigest, builder);
     StreamCheckpoint checkpoint = builder.build();
     garbageFiles.removeAll(listStateFiles(checkpoint).keySet());
     return new DecideCheckpoint(

@@ -5,6 +5,7 @@ import dev.keelson.master.stream.StreamAction.DecideCheckpoint;
 import dev.keelson.protocol.control.Barrier;
 import dev.keelson.protocol.control.ExecutionId;
 import dev.keelson.protocol.control.RecordLimit;
+import dev.keelson.protocol.control.ReplayStep;
 import dev.keelson.protocol.control.StreamCheckpoint;
 import dev.keelson.protocol.control.StreamDeployment;
 import dev.keelson.protocol.control.TaskSnapshot;
@@ -20,6 +21,8 @@ import java.util.Optional;
  * Collecting -> Idle        abortBarrier: the execution has ended
  * Idle       -> Deciding    completeBackfill: every batch task has reported its snapshot
  * Deciding   -> Idle        handleDecision: the checkpoint is in the log
+ * Idle       -> Restoring   startRestore: a file of the checkpoint is damaged
+ * Restoring, Deciding -> Idle  handleRestore
  * </pre>
  *
  * <p>The end of an execution does not end {@code Deciding}, because the log entry may still commit.
@@ -37,6 +40,8 @@ final class CheckpointCoordinator {
   private record Collecting() implements State {}
 
   private record Deciding(StreamCheckpoint checkpoint) implements State {}
+
+  private record Restoring() implements State {}
 
   private final long intervalMillis;
   private final CheckpointAssembler assembler;
@@ -105,7 +110,20 @@ final class CheckpointCoordinator {
   }
 
   boolean isDeciding() {
-    return state instanceof Deciding;
+    return state instanceof Deciding || isRestoring();
+  }
+
+  boolean isRestoring() {
+    return state instanceof Restoring;
+  }
+
+  void startRestore() {
+    state = new Restoring();
+  }
+
+  void handleRestore(StreamCheckpoint restored) {
+    checkpoint = restored;
+    state = new Idle();
   }
 
   boolean isSinkBehind() {
@@ -119,7 +137,10 @@ final class CheckpointCoordinator {
   Optional<RecordLimit> sampleIntake(Execution execution, long nowMillis) {
     long checkpointId = checkpoint.getCheckpointId();
     isBarrierDelayed = false;
-    if (!merges.hasMergingSink() || !isIdle() || schedule.isRecoveringFromCrashes()) {
+    if (checkpoint.hasReplay()
+        || !merges.hasMergingSink()
+        || !isIdle()
+        || schedule.isRecoveringFromCrashes()) {
       return Optional.empty();
     }
     long elapsedMillis = schedule.getTimeSinceBarrierMillis(nowMillis);
@@ -154,6 +175,7 @@ final class CheckpointCoordinator {
 
   boolean isBarrierDue(long nowMillis) {
     return (schedule.isBarrierDue(nowMillis) && !isBarrierDelayed)
+        || checkpoint.hasReplay()
         || (!wasBarrierEarly && VersionRanges.beginsRange(checkpoint))
         || canReleaseChanges
         || (checkpoint.getMaySplitCommit()
@@ -175,9 +197,13 @@ final class CheckpointCoordinator {
 
   /** Returns the part of a deployment that continues the last decided checkpoint. */
   StreamDeployment.Builder createDeployment(ExecutionId id) {
+    StreamCheckpoint.Builder restored = checkpoint.toBuilder().clearSinks();
+    if (restored.hasReplay()) {
+      restored.getReplayBuilder().clearDamagedCheckpoint();
+    }
     // While no barrier can start, input would only put the workers at risk; see RestartPolicy.
     return StreamDeployment.newBuilder()
-        .setCheckpoint(checkpoint.toBuilder().clearSinks())
+        .setCheckpoint(restored)
         .setRecordLimit(isSinkBehind() ? 0 : RecordLimitPolicy.getRecordLimit(checkpoint))
         .setStateDirectory(assembler.getStateDirectory(id.getEpoch(), id.getSequenceNumber()));
   }
@@ -215,7 +241,13 @@ final class CheckpointCoordinator {
             .putAllRanges(VersionRanges.indexRanges(checkpoint))
             .addAllScanCopies(BoundedScans.listBarrierCopies(checkpoint))
             .setRecordLimit(RecordLimitPolicy.getRecordLimit(checkpoint));
-    if (checkpoint.hasEffectiveWatermarkMicros()) {
+    if (checkpoint.hasReplay()) {
+      ReplayStep step = checkpoint.getReplay().getStep();
+      barrier.setReplayStep(step);
+      if (step.hasBarrierWatermarkMicros()) {
+        barrier.setEffectiveWatermarkMicros(step.getBarrierWatermarkMicros());
+      }
+    } else if (checkpoint.hasEffectiveWatermarkMicros()) {
       barrier.setEffectiveWatermarkMicros(checkpoint.getEffectiveWatermarkMicros());
     }
     return barrier.build();

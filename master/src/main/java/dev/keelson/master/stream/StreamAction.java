@@ -52,6 +52,13 @@ public sealed interface StreamAction {
    */
   record EndBackfill(String jobId) implements StreamAction {}
 
+  /**
+   * Repairs the files of {@code checkpoint}, which is published, or else appends a successor that
+   * starts a replay. Then calls {@link StreamCoordinator#handleRestore}, or fails the job.
+   */
+  record RestoreState(String jobId, StreamCheckpoint checkpoint, Failure cause)
+      implements StreamAction {}
+
   /** Appends {@code failures} to the log, for the next leader. */
   record LogFailures(String jobId, StreamFailures failures) implements StreamAction {}
 

@@ -3,6 +3,7 @@ package dev.keelson.master.stream;
 import dev.keelson.master.membership.Liveness;
 import dev.keelson.master.membership.WorkerStatus;
 import dev.keelson.protocol.control.ExecutionId;
+import dev.keelson.protocol.control.StreamCheckpoint;
 import dev.keelson.protocol.control.StreamReport;
 import dev.keelson.protocol.control.TaskSnapshot;
 import dev.keelson.protocol.plan.Failure;
@@ -141,6 +142,16 @@ public final class StreamCoordinator {
   /** Handles the commit of the log entry of a {@link StreamAction.DecideCheckpoint}. */
   public synchronized void handleDecision(String jobId, long checkpointId, long nowMillis) {
     updateJob(jobId, job -> job.handleDecision(checkpointId, nowMillis));
+  }
+
+  /**
+   * Continues the job from {@code checkpoint}, which is in the log. It answers a {@link
+   * StreamAction.RestoreState}, or the decision of a replay's checkpoint, which the host has
+   * completed.
+   */
+  public synchronized void handleRestore(
+      String jobId, StreamCheckpoint checkpoint, long nowMillis) {
+    updateJob(jobId, job -> job.handleRestore(checkpoint, nowMillis));
   }
 
   /** Handles that all sinks hold the checkpoints up to {@code checkpointId}. */

@@ -99,6 +99,7 @@ final class StreamJob {
   private final ReaderRelocationPolicy readerRelocationPolicy = new ReaderRelocationPolicy();
   private final BrokenPathPolicy brokenPathPolicy = new BrokenPathPolicy();
   private final RebalancePolicy rebalancePolicy = new RebalancePolicy();
+  private final DamagePolicy damagePolicy = new DamagePolicy();
   private final SpareWarmer spareWarmer;
   private final SourceProgress sourceProgress;
   private final long adoptionDeadlineMillis;
@@ -219,7 +220,13 @@ final class StreamJob {
   void failBackfill(Failure cause, long nowMillis) {
     endBackfill(nowMillis);
     switch (FailureCodec.getErrorCode(cause).getCategory()) {
-      case REQUEST, DATA, INTERNAL -> failure = cause;
+      case REQUEST, DATA, INTERNAL -> {
+        if (DamagePolicy.isDamage(cause, checkpoints.getCheckpoint())) {
+          restartExecution("the backfill failed: " + cause.getMessage(), nowMillis);
+        } else {
+          failure = cause;
+        }
+      }
       case EXTERNAL, RESOURCE ->
           restartExecution("the backfill failed: " + cause.getMessage(), nowMillis);
     }
@@ -239,7 +246,7 @@ final class StreamJob {
 
   /** Returns false if the job is already stopping or suspending. */
   boolean trySuspend() {
-    if (isStopping() || isSuspending) {
+    if (isStopping() || isSuspending || checkpoints.getCheckpoint().hasReplay()) {
       return false;
     }
     isSuspending = true;
@@ -319,7 +326,8 @@ final class StreamJob {
         .anyMatch(snapshot -> snapshot.getCheckpointId() > checkpoints.getNextCheckpointId())) {
       return false;
     }
-    return report.getExecution().equals(checkpoint.getExecution())
+    return (report.getExecution().equals(checkpoint.getExecution())
+            && !checkpoint.getNeedsNewExecution())
         || report.getRestoredCheckpointId() == checkpoint.getCheckpointId();
   }
 
@@ -347,10 +355,12 @@ final class StreamJob {
         // The server may be unreachable from this worker only.
         avoidWorker(workerId);
       }
-      failure =
-          restartPolicy
-              .recordTaskFailure(report.getFailure(), workers.getWorkerCount(), nowMillis)
-              .orElse(null);
+      if (!damagePolicy.recordFailure(report.getFailure(), checkpoints.getCheckpoint())) {
+        failure =
+            restartPolicy
+                .recordTaskFailure(report.getFailure(), workers.getWorkerCount(), nowMillis)
+                .orElse(null);
+      }
       restartExecution(
           "a task on worker %s failed: %s".formatted(workerId, report.getFailure().getMessage()),
           nowMillis);
@@ -384,12 +394,7 @@ final class StreamJob {
 
   void handleDecision(long checkpointId, long nowMillis) {
     if (checkpoints.handleDecision(checkpointId, nowMillis)) {
-      if (execution != null) {
-        usedWorkerIds.retainAll(Set.copyOf(execution.getWorkerIds()));
-      }
-      if (restartPolicy.recordProgress(nowMillis)) {
-        avoidedWorkerIds.clear();
-      }
+      recordProgress(nowMillis);
     }
     sourceProgress.recordDecision(checkpoints.getCheckpoint());
     if (state == State.BACKFILLING) {
@@ -397,6 +402,26 @@ final class StreamJob {
     }
     isBackfillDue =
         backfillPolicy != null && backfillPolicy.isBackfillDue(checkpoints.getCheckpoint());
+  }
+
+  void handleRestore(StreamCheckpoint checkpoint, long nowMillis) {
+    if (!checkpoints.isRestoring()) {
+      recordProgress(nowMillis);
+    }
+    checkpoints.handleRestore(checkpoint);
+    if (checkpoint.getNeedsNewExecution()) {
+      cancelExecution();
+    }
+  }
+
+  private void recordProgress(long nowMillis) {
+    if (execution != null) {
+      usedWorkerIds.retainAll(Set.copyOf(execution.getWorkerIds()));
+    }
+    if (restartPolicy.recordProgress(nowMillis)) {
+      avoidedWorkerIds.clear();
+      }
+damagePolicy.recordProgress();
   }
 
   void handlePublication(long checkpointId, long nowMillis) {
@@ -421,10 +446,21 @@ final class StreamJob {
       endJob();
     } else if (isSuspending && hasFinalCheckpoint()) {
       cancelExecution();
-    } else if (isBackfillDue && checkpoints.isIdle() && !isStopping() && !isSuspending) {
+    } else if (isBackfillDue
+        && !damagePolicy.needsRestore()
+        && checkpoints.isIdle()
+        && !isStopping()
+        && !isSuspending) {
       startBackfill();
     } else if (execution != null) {
       advanceCheckpoint(execution, nowMillis);
+    } else if (damagePolicy.needsRestore()) {
+      if (!checkpoints.isDeciding() && isPublished()) {
+        checkpoints.startRestore();
+        actions.accept(
+            new StreamAction.RestoreState(
+                definition.jobId(), checkpoints.getCheckpoint(), damagePolicy.takeCause()));
+      }
     } else if (state != State.BACKFILLING
         && !checkpoints.isDeciding()
         && nowMillis >= startTimeMillis) {
@@ -497,14 +533,17 @@ final class StreamJob {
     if (failure != null) {
       actions.accept(new StreamAction.FailJob(definition.jobId(), failure));
       transitionTo(State.ENDED);
-    } else if (checkpoints.getPublishedCheckpointId()
-        >= checkpoints.getCheckpoint().getCheckpointId()) {
+    } else if (isPublished()) {
       actions.accept(
           isComplete()
               ? new StreamAction.CompleteJob(definition.jobId())
               : new StreamAction.StopJob(definition.jobId()));
       transitionTo(State.ENDED);
     }
+  }
+
+  private boolean isPublished() {
+    return checkpoints.getPublishedCheckpointId() >= checkpoints.getCheckpoint().getCheckpointId();
   }
 
   private void startExecution(long nowMillis) {
@@ -650,7 +689,7 @@ final class StreamJob {
       parallelismPolicy.recordWait(nowMillis);
     }
     decision.ifPresent(actions);
-    if (decision.isPresent() && !isStopping()) {
+    if (decision.isPresent() && !isStopping() && !checkpoints.getCheckpoint().hasReplay()) {
       checkPlacement(current, nowMillis);
     }
   }
@@ -708,7 +747,7 @@ final class StreamJob {
   }
 
   StreamJobStatus getStatus(long nowMillis) {
-    StreamCheckpoint checkpoint = checkpoints.getCheckpoint();
+    StreamCheckpoint checkpoint = ReplayRules.getVisibleCheckpoint(checkpoints.getCheckpoint());
     return new StreamJobStatus(
         lastPlacement.getSlotsCount(),
         execution == null ? List.of() : execution.getWorkerIds(),
@@ -745,6 +784,14 @@ final class StreamJob {
   private Optional<String> describeWait() {
     if (state == State.BACKFILLING) {
       return Optional.of("reading its input with batch tasks");
+    }
+    if (checkpoints.isRestoring()) {
+      return Optional.of("restoring the checkpoint's files because " + lastRestartCause);
+    }
+    if (execution != null && checkpoints.getCheckpoint().hasReplay()) {
+      return Optional.of(
+          "replaying the input since a savepoint, at event "
+              + checkpoints.getCheckpoint().getRecordCount());
     }
     if (execution == null) {
       if (state == State.ADOPTING) {

@@ -46,7 +46,10 @@ final class Watermarks {
     long resetMicros =
         Math.min(settings.getWatermarkResetMicros(), checkpoint.getEffectiveWatermarkMicros());
     StreamCheckpoint.Builder result =
-        checkpoint.toBuilder().setEffectiveWatermarkMicros(resetMicros).clearPartitionWatermarks();
+        checkpoint.toBuilder()
+            .setEffectiveWatermarkMicros(resetMicros)
+            .clearPartitionWatermarks()
+            .clearReplayStartCheckpointId();
     checkpoint
         .getWatermarksBySourceMap()
         .forEach((id, micros) -> result.putWatermarksBySource(id, Math.min(micros, resetMicros)));

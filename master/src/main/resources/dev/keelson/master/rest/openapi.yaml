@@ -127,6 +127,19 @@ paths:
       responses:
         "200": { $ref: "#/components/responses/Job" }
         default: { $ref: "#/components/responses/Error" }
+  /api/v1/jobs/{id}/savepoint:
+    post:
+      summary: Copy the last checkpoint of a stream job to a savepoint. Waits up to 10 s; repeat the request until it is complete.
+      x-role: SUBMITTER
+      parameters: [{ $ref: "#/components/parameters/Id" }]
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/SavepointRequest" } } }
+      responses:
+        "200":
+          description: The savepoint.
+          content: { application/json: { schema: { $ref: "#/components/schemas/SavepointStatus" } } }
+        default: { $ref: "#/components/responses/Error" }
   /api/v1/jobs/{id}/resolve:
     post:
       summary: End a COMMITTING job as ABANDONED, and wait up to 2 s for the outcomes of its tables. A stream job stays resumable.
@@ -248,7 +261,7 @@ components:
         script: { type: string }
         options: { type: object, additionalProperties: { type: string } }
         baseDirectory: { type: [string, "null"], description: Resolves the script's relative paths. Without it they are refused. }
-        resumeJobId: { type: [string, "null"] }
+        resumeJobId: { type: [string, "null"], description: The id of a stream job or the URI of a savepoint. }
         replace: { type: [boolean, "null"], description: The job of resumeJobId is running and stops when the new job starts. }
     EditReport:
       type: object
@@ -262,6 +275,17 @@ components:
               description: { type: string }
         addedColumns: { type: array, items: { type: string } }
         refusal: { type: [string, "null"], description: Absent if the request's options suffice. }
+    SavepointRequest:
+      type: object
+      required: [requestId]
+      properties:
+        requestId: { type: string }
+    SavepointStatus:
+      type: object
+      properties:
+        uri: { type: string }
+        complete: { type: boolean }
+        checkpointId: { type: integer }
     SubmitJobResponse:
       type: object
       properties:

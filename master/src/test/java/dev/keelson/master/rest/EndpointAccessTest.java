@@ -57,6 +57,7 @@ class EndpointAccessTest {
       GET /api/v1/jobs/{id}/result      | 401 403 200 200 | 403 403 200 403 403 403 200
       POST /api/v1/jobs/{id}/cancel     | 401 403 200 200 | 403 403 200 403 403 403 200
       POST /api/v1/jobs/{id}/stop       | 401 403 400 400 | 403 403 400 403 403 403 400
+      POST /api/v1/jobs/{id}/savepoint  | 401 403 409 409 | 403 403 409 403 403 403 409
       POST /api/v1/jobs/{id}/delete     | 401 403 409 409 | 403 403 409 403 403 403 409
       POST /api/v1/jobs/{id}/resolve    | 401 403 403 409 | 403 403 403 403 403 403 409
       GET /api/v1/session               | 401 200 200 200 | 403 200 200 200 200 200 200

@@ -277,6 +277,7 @@ final class SimulatedStreamCluster extends SimulatedStreamEnvironment {
         case StreamAction.LogFailures request -> failures = request.failures();
         case StreamAction.StartBackfill _, StreamAction.EndBackfill _ ->
             throw new AssertionError("The simulation does not enable backfills");
+        case StreamAction.RestoreState restore -> throw new AssertionError(restore.cause());
         case StreamAction.FailJob _, StreamAction.StopJob _, StreamAction.CompleteJob _ ->
             endAction = action;
       }

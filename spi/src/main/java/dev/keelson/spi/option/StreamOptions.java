@@ -39,6 +39,10 @@ public final class StreamOptions {
               "stream.backfill.min-input-mib", STREAM, createIntegerParser(0, Integer.MAX_VALUE), 4)
           .markTuning();
 
+  public static final JobOption<Duration> SAVEPOINT_INTERVAL =
+      declareOption("stream.savepoint.interval", STREAM, POSITIVE_DURATION, Duration.ofHours(1))
+          .markTuning();
+
   public static final JobOption<Optional<Duration>> STATE_RETENTION =
       declareOption("stream.state.retention", STREAM, POSITIVE_DURATION);
 

@@ -2,6 +2,9 @@ package dev.keelson.spi.publish;
 
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.protocol.control.SinkMarker;
 import java.util.List;
 
 /**
@@ -125,6 +128,14 @@ public interface SinkCommitter extends AutoCloseable {
    */
   default boolean probeCommitWithoutPendingWrite(SinkCommit commit) {
     return probeCommit(commit);
+  }
+
+  /**
+   * Returns the table's marker of the stream that owns {@code commit}, whose sequence number is 0
+   * if there is none. Changes nothing.
+   */
+  default SinkMarker readStreamMarker(SinkCommit commit) {
+    throw new KeelsonException(ErrorCode.UNSUPPORTED, "The table keeps no marker of a stream job");
   }
 
   /**

@@ -23,6 +23,7 @@ import dev.keelson.systemtests.nemesis.MasterNemesis;
 import dev.keelson.systemtests.nemesis.Nemesis;
 import dev.keelson.systemtests.nemesis.PublisherFaults;
 import dev.keelson.systemtests.nemesis.ServerNemesis;
+import dev.keelson.systemtests.nemesis.StateNemesis;
 import dev.keelson.systemtests.nemesis.WorkerDrain;
 import dev.keelson.systemtests.nemesis.WorkerNemesis;
 import dev.keelson.testservices.KafkaServer;
@@ -147,6 +148,12 @@ public final class HistoryCheckCommand implements Callable<Integer> {
   private List<WorkerNemesis.Kind> workerFaults = WorkerNemesis.Kind.listDefaults();
 
   @Option(
+      names = "--damage-state",
+      description =
+          "Damage stored state files instead of injecting the other faults of workers, and take a savepoint every 20 s.")
+  private boolean damagesState;
+
+  @Option(
       names = "--no-stale-writer",
       description =
           "Send no stale commits from this process, so that only replaced publishers test the sinks' fencing.")
@@ -228,6 +235,9 @@ public final class HistoryCheckCommand implements Callable<Integer> {
       Workload workload =
           new Workload(
               services, "history_" + Long.toHexString(new Random().nextLong()), extraTableCount);
+      if (damagesState) {
+        workload.setStreamOption("stream.savepoint.interval", "20 s");
+      }
       output.printf("Round %d of %d with seed %d starts.%n", round, roundCount, seed);
       History history = new History();
       Duration duration = Duration.ofSeconds(totalSeconds).dividedBy(roundCount);
@@ -278,12 +288,14 @@ public final class HistoryCheckCommand implements Callable<Integer> {
       nemeses.add(new MasterNemesis(cluster, client, masterFaults, Set.of()));
     }
     nemeses.add(
-        new WorkerNemesis(
-            cluster,
-            workerFaults,
-            Set.of(),
-            kafka == null ? null : new PublisherFaults(cluster, client, kafka),
-            drainListener));
+        damagesState
+            ? new StateNemesis(cluster, directory.toAbsolutePath().resolve("cluster/storage"))
+            : new WorkerNemesis(
+                cluster,
+                workerFaults,
+                Set.of(),
+                kafka == null ? null : new PublisherFaults(cluster, client, kafka),
+                drainListener));
     if (scenario == Scenario.SINKS) {
       nemeses.add(new ServerNemesis(kafka, postgres));
     }

@@ -35,6 +35,7 @@ final class Workload {
   private final SinkTable ledger;
   private final SinkTable repairedTable;
   private final List<SinkTable> resolutionTables;
+  private final Map<String, String> streamOptions = new HashMap<>();
 
   Workload(Services services, String prefix, int extraTableCount) {
     this.services = services;
@@ -210,7 +211,7 @@ final class Workload {
     script.append(createStatements(List.of(input, leftInput, rightInput)));
     script.append(
         "CREATE VIEW all_events AS SELECT * FROM left_events UNION ALL SELECT * FROM right_events;\n");
-    Map<String, String> options = new HashMap<>();
+    Map<String, String> options = new HashMap<>(streamOptions);
     options.put("execution.checkpointing.interval", "500 ms");
     options.put("table.exec.source.idle-timeout", EventAppender.IDLE_TIMEOUT.toSeconds() + " s");
     options.put("parallelism.default", Integer.toString(parallelism));
@@ -287,5 +288,10 @@ final class Workload {
         connector == Connector.DELTA
             ? "%s/%s/%s".formatted(services.dataUri(), prefix, name)
             : prefix + "_" + name);
+  }
+
+  /** Adds an option to all stream jobs. It must precede the first request. */
+  void setStreamOption(String key, String value) {
+    streamOptions.put(key, value);
   }
 }

@@ -12,6 +12,7 @@ import dev.keelson.protocol.control.SinkWrites;
 import dev.keelson.protocol.control.WriteOutcome;
 import dev.keelson.spi.ConnectorContext;
 import dev.keelson.spi.ConnectorRegistry;
+import dev.keelson.spi.PendingWrites;
 import dev.keelson.spi.TableCommands;
 import dev.keelson.spi.publish.FencingToken;
 import dev.keelson.spi.publish.GroupMember;
@@ -69,6 +70,9 @@ final class Publisher implements AutoCloseable {
             case FENCE -> fenceTables(request, progress);
             case ADD_COLUMNS -> addColumns(request, progress);
             case PROBE_OUTCOME -> createProbe(request, progress).probeAbandonedCommit();
+            case COPY_FILES -> new SavepointOperations(context, request, progress).copyFiles();
+            case READ_MARKERS ->
+                new SavepointOperations(context, request, progress).readMarkers(token);
             case ABORT -> abortPendingWrites(request, progress);
             case DELETE_STAGED_DATA -> {
               abortPendingWrites(request, progress);
@@ -306,6 +310,10 @@ final class Publisher implements AutoCloseable {
       return true;
     } catch (RuntimeException | Error e) {
       logUnexpectedFailure(request, e);
+      if (e instanceof KeelsonException failure
+          && failure.getErrorCode() == ErrorCode.SINK_TAKEN_OVER) {
+        group.forEach(writes -> progress.recordRefusal(writes.getSinkIndex()));
+      }
       progress.recordFailure(sinkIndex, e);
       return false;
     } finally {

@@ -4,6 +4,7 @@ import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.protocol.FailureCodec;
 import dev.keelson.protocol.control.PublishResponse;
+import dev.keelson.protocol.control.SinkMarker;
 import dev.keelson.protocol.control.WriteOutcome;
 import dev.keelson.spi.publish.WriteTracker;
 import java.util.List;
@@ -49,7 +50,7 @@ final class RequestProgress {
     setOutcomes(sinkIndexes, WriteOutcome.WRITE_PUBLISHED);
   }
 
-  private synchronized void recordRefusal(int sinkIndex) {
+  synchronized void recordRefusal(int sinkIndex) {
     if (!response.containsOutcomes(sinkIndex)) {
       setOutcome(sinkIndex, WriteOutcome.WRITE_REFUSED);
     }
@@ -96,6 +97,14 @@ final class RequestProgress {
 
   synchronized void addWarnings(List<String> warnings) {
     response.addAllWarnings(warnings);
+  }
+
+  synchronized void addDamagedUri(String uri) {
+    response.addDamagedUris(uri);
+  }
+
+  synchronized void addMarker(SinkMarker marker) {
+    response.addMarkers(marker);
   }
 
   synchronized void reportPendingDeletions() {

@@ -189,14 +189,16 @@ final class StreamTask {
     return SourceFilter.createIfSource(stage.getFragment(), fragment)
         .<TaskInput>map(
             filter ->
-                new SourceInput(
-                    execution.deployment(),
-                    id,
-                    filter,
-                    execution.sourceControl(),
-                    execution.rangeReadPermits().createPermit(),
-                    execution.services().connectors(),
-                    execution.stateFiles().objectStore()))
+                execution.deployment().getCheckpoint().hasReplay()
+                    ? new ReplayInput(execution, id, filter)
+                    : new SourceInput(
+                        execution.deployment(),
+                        id,
+                        filter,
+                        execution.sourceControl(),
+                        execution.rangeReadPermits().createPermit(),
+                        execution.services().connectors(),
+                        execution.stateFiles().objectStore()))
         .orElseGet(() -> new ExchangeInput(execution.network().getInputGate(id)));
   }
 

@@ -5,7 +5,9 @@ import dev.keelson.execution.OperatorFactory;
 import dev.keelson.execution.OperatorSpecification;
 import dev.keelson.execution.stream.PartitionOperator;
 import dev.keelson.protocol.control.Barrier;
+import dev.keelson.protocol.control.StreamCheckpoint;
 import dev.keelson.protocol.control.StreamTaskId;
+import dev.keelson.protocol.plan.SinkNode;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -15,9 +17,11 @@ final class TaskOutputs implements OperatorFactory, AutoCloseable {
   private final ChannelNetwork network;
   private final List<OutputChannel> channels = new ArrayList<>();
   private final TaskSinks sinks;
+  private final StreamCheckpoint restoredCheckpoint;
 
   TaskOutputs(ExecutionContext context, StreamTaskId task) {
     this.task = task;
+    this.restoredCheckpoint = context.deployment().getCheckpoint();
     this.network = context.network();
     this.sinks =
         new TaskSinks(
@@ -30,11 +34,23 @@ final class TaskOutputs implements OperatorFactory, AutoCloseable {
   @Override
   public Operator createOperator(OperatorSpecification specification) {
     if (!specification.node().hasExchangeWrite()) {
-      return sinks.createOperator(specification);
+      return isWritten(specification.node().getSink())
+          ? sinks.createOperator(specification)
+          : (_, _) -> {};
     }
     List<OutputChannel> consumers = network.getOutputChannels(task, specification.nodeIndex());
     channels.addAll(consumers);
     return new PartitionOperator(specification, task.getTaskIndex(), List.copyOf(consumers));
+  }
+
+  /** A table already has the rows of a replay, unless its publication was behind the others. */
+  private boolean isWritten(SinkNode sink) {
+    return !restoredCheckpoint.hasReplay()
+        || restoredCheckpoint
+            .getReplay()
+            .getStep()
+            .getWrittenSinkIndexesList()
+            .contains(sink.getSinkIndex());
   }
 
   TaskSinks getSinks() {

@@ -8,6 +8,7 @@ import com.google.protobuf.ByteString;
 import dev.keelson.protocol.control.SinkWrites;
 import dev.keelson.protocol.control.WriteManifest;
 import dev.keelson.spi.ConnectorContext;
+import dev.keelson.spi.PendingWrites;
 import dev.keelson.spi.WriteManifests;
 import dev.keelson.storage.ObjectStores;
 import dev.keelson.storage.ObjectUris;

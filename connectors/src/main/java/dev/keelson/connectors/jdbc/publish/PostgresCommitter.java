@@ -12,6 +12,8 @@ import dev.keelson.connectors.jdbc.metadata.PostgresSinkDefinition;
 import dev.keelson.connectors.jdbc.metadata.ResultPredictions;
 import dev.keelson.connectors.jdbc.metadata.SqlSession;
 import dev.keelson.connectors.jdbc.metadata.TableName;
+import dev.keelson.connectors.publish.CommitMarker;
+import dev.keelson.protocol.control.SinkMarker;
 import dev.keelson.spi.publish.FencingToken;
 import dev.keelson.spi.publish.GroupMember;
 import dev.keelson.spi.publish.RejectedRowHandler;
@@ -281,6 +283,24 @@ public final class PostgresCommitter implements SinkCommitter {
           return true;
         });
     return isApplied.get();
+  }
+
+  @Override
+  public SinkMarker readStreamMarker(SinkCommit commit) {
+    if (!hasCompleteMarkerTable()) {
+      return CommitMarker.NONE.toSinkMarker();
+    }
+    return sink.database()
+        .runQuery(
+            "read the commit marker of " + sink.getTableIdentity(),
+            session ->
+                new CommitTable(
+                        new TargetTable(session, TableName.resolveName(session, sink.tableName())))
+                    .findEntry(CommitTable.Kind.STREAM, commit.ownerId())
+                    .filter(entry -> entry.ownerId().equals(commit.ownerId()))
+                    .map(CommitTable.Entry::toMarker)
+                    .orElse(CommitMarker.NONE)
+                    .toSinkMarker());
   }
 
   /** A table or a row that a sweep creates would make a running restore skip all markers. */

@@ -16,6 +16,7 @@ import dev.keelson.connectors.kafka.write.PartitionCountHint;
 import dev.keelson.connectors.publish.CommitMarker;
 import dev.keelson.connectors.publish.FencingChecks;
 import dev.keelson.protocol.connector.KafkaIntent;
+import dev.keelson.protocol.control.SinkMarker;
 import dev.keelson.spi.ConnectorContext;
 import dev.keelson.spi.publish.FencingToken;
 import dev.keelson.spi.publish.RejectedRowHandler;
@@ -431,6 +432,14 @@ public final class KafkaCommitter implements SinkCommitter {
           }
         });
     return isApplied.get();
+  }
+
+  @Override
+  public SinkMarker readStreamMarker(SinkCommit commit) {
+    return getOwnership()
+        .checkOwner(commit, getOffsets().readOffset(getMarkerGroup(commit), true))
+        .orElse(CommitMarker.NONE)
+        .toSinkMarker();
   }
 
   private void completePendingCommit(

@@ -4,10 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Comparators;
+import com.google.protobuf.ByteString;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
+import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.RowBatch;
+import dev.keelson.connectors.encoding.Messages;
 import dev.keelson.connectors.kafka.metadata.BoundedScanOptions;
 import dev.keelson.connectors.kafka.metadata.KafkaTable;
 import dev.keelson.connectors.kafka.metadata.RecordLayout;
@@ -31,8 +34,10 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes the committed records of some partitions, and tracks their next offsets. */
@@ -53,6 +58,7 @@ public final class TopicReader implements AutoCloseable {
 
   private static final Duration DEFERRAL_POLL_INTERVAL = Duration.ofMillis(5);
 
+  private static final Duration RANGE_POLL_TIMEOUT = Duration.ofMillis(50);
   private static final String NO_VALUE = "the record has no value";
 
   private final KafkaTable table;
@@ -63,6 +69,10 @@ public final class TopicReader implements AutoCloseable {
   private final Map<Integer, PartitionCursor> cursors = new TreeMap<>();
   private final List<PartitionCursor> obsoleteCursors = new ArrayList<>();
   private final Set<String> deletedNames = new HashSet<>();
+
+  /** By partition index: the offset before which {@link #readRanges} stops. */
+  private final Map<Integer, Long> endOffsets = new HashMap<>();
+
   private final StreamScanOptions options;
   private final Supplier<Duration> tombstoneRetention;
 
@@ -298,12 +308,61 @@ public final class TopicReader implements AutoCloseable {
       PartitionCursor cursor = requireNonNull(cursors.get(batches.getPartition().partition()));
       readBatches(cursor, batches);
       cursor.recordRead(batches);
-      if (batches.getLastBatch() == null) {
+      if (batches.getLastBatch() == null || batches.getNextOffset() >= getEndOffset(cursor)) {
         fetched.remove();
       }
     }
     decoder.flushRows();
     return polledRecordCount;
+  }
+
+  /**
+   * Emits the records of each partition in {@code endPositions} before its position, and returns
+   * their count. A partition without a start position is read from offset 0.
+   */
+  public long readRanges(
+      Map<String, ByteString> startPositions,
+      Map<String, ByteString> endPositions,
+      Function<RowOrigins, BatchConsumer> outputFactory) {
+    endPositions.forEach(
+        (name, bytes) -> {
+          KafkaRange end = Messages.parseMessage(KafkaRange.parser(), bytes);
+          endOffsets.put(end.getPartition(), end.getStartOffset());
+          addPartition(
+              startPositions.get(name) instanceof ByteString start
+                  ? Messages.parseMessage(KafkaRange.parser(), start)
+                  : PartitionCursor.createPosition(
+                      Uuid.fromString(end.getTopicId()), end.getPartition(), 0));
+        });
+    BatchConsumer output = outputFactory.apply(decoder);
+    long recordCount = 0;
+    while (cursors.values().stream().filter(this::checkUnfinishedRange).count() > 0) {
+      recordCount += pollRecords(RANGE_POLL_TIMEOUT, output);
+    }
+    return recordCount;
+  }
+
+  /** Returns whether the partition has more records to read, and otherwise stops its fetches. */
+  private boolean checkUnfinishedRange(PartitionCursor cursor) {
+    if (cursor.getNextOffset() >= getEndOffset(cursor)) {
+      fetcher.removePartition(cursor.getPartition().partition());
+      return false;
+    }
+    if (cursor.getBacklog().equals(OptionalLong.of(0)) || obsoleteCursors.contains(cursor)) {
+      throw new KeelsonException(
+          ErrorCode.OFFSET_OUT_OF_RANGE,
+          "%s: partition %d ends at offset %d, but the job had read it up to offset %d"
+              .formatted(
+                  table,
+                  cursor.getPartition().partition(),
+                  cursor.getNextOffset(),
+                  getEndOffset(cursor)));
+    }
+    return true;
+  }
+
+  private long getEndOffset(PartitionCursor cursor) {
+    return endOffsets.getOrDefault(cursor.getPartition().partition(), Long.MAX_VALUE);
   }
 
   private boolean canReadRecords() {
@@ -317,12 +376,15 @@ public final class TopicReader implements AutoCloseable {
   }
 
   private void readBatches(PartitionCursor cursor, FetchedBatches batches) {
-    RecordConsumer consumer = new EventConsumer(cursor.getName());
+    long endOffset = getEndOffset(cursor);
+    RecordConsumer consumer = new EventConsumer(cursor.getName(), endOffset);
     long startOffset = batches.getNextOffset();
     long removedCount = 0;
     boolean hasGap = false;
     try {
-      while (batches.getLastBatch() != null && canReadRecords()) {
+      while (batches.getLastBatch() != null
+          && batches.getNextOffset() < endOffset
+          && canReadRecords()) {
         removedCount += batches.countRemovedRecords(cursor.getInitialEndOffset());
         hasGap |= batches.countRemovedRecords(0) > 0;
         batches.readBatch(decompressor, consumer);
@@ -372,13 +434,18 @@ public final class TopicReader implements AutoCloseable {
   /** Decodes the records of one partition, and reports those without a value. */
   private final class EventConsumer implements RecordConsumer {
     private final String partition;
+    private final long endOffset;
 
-    EventConsumer(String partition) {
+    EventConsumer(String partition, long endOffset) {
       this.partition = partition;
+      this.endOffset = endOffset;
     }
 
     @Override
     public void acceptRecord(RawRecord record) {
+      if (record.offset >= endOffset) {
+        return;
+      }
       if (decoder.findWaitCause(record).isPresent()) {
         deferredRecord = record.copyRecord();
         throw new RecordDeferral();

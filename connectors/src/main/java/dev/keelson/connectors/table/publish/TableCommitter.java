@@ -15,6 +15,7 @@ import dev.keelson.connectors.table.format.TableSnapshot;
 import dev.keelson.connectors.table.format.TableTarget;
 import dev.keelson.connectors.table.format.TableUpdate;
 import dev.keelson.formats.io.ParallelRequests;
+import dev.keelson.protocol.control.SinkMarker;
 import dev.keelson.protocol.plan.FieldDescriptor;
 import dev.keelson.protocol.plan.SinkDefinition.Mode;
 import dev.keelson.protocol.plan.TableCommand;
@@ -170,6 +171,11 @@ public final class TableCommitter implements SinkCommitter {
               + " does not exist, so a write that was sent could still create it. The outcome is known once the table exists");
     }
     return isApplied;
+  }
+
+  @Override
+  public SinkMarker readStreamMarker(SinkCommit commit) {
+    return log.refreshSnapshot().getMarkers().getMarker(commit).toSinkMarker();
   }
 
   @Override
