@@ -22,7 +22,7 @@ masters:
   memoryMib: 4096
   volumeSize: 20Gi
   storageClassName: ""
-  # No two masters run on nodes with the same value of this label.
+  # No two masters run on nodes with the same value of this label. Zones are also used evenly where possible.
   topologyKey: kubernetes.io/hostname
   # Replaces the masters' pods even if that ends the quorum, because others are not ready.
   allowQuorumLoss: false

@@ -12,6 +12,13 @@ spec:
         - topologyKey: {{ .Values.masters.topologyKey }}
           labelSelector:
             matchLabels: {{- $labels | nindent 14 }}
+  topologySpreadConstraints:
+    - topologyKey: topology.kubernetes.io/zone
+      maxSkew: 1
+      # A strict constraint would leave the pods pending on nodes without this label.
+      whenUnsatisfiable: ScheduleAnyway
+      labelSelector:
+        matchLabels: {{- $labels | nindent 10 }}
   volumes:
     - { name: temporary, emptyDir: {} }
     - { name: credentials, secret: { secretName: {{ .Values.credentialsSecret }}, defaultMode: 0440 } }

@@ -60,6 +60,13 @@ class HelmChartTest {
         Thread.sleep(100);
       }
       assertThat(runner.listObjects("persistentvolumeclaims")).hasSize(3);
+      assertThat(pods)
+          .filteredOn(
+              pod ->
+                  pod.at("/spec/topologySpreadConstraints/0/topologyKey")
+                      .asText()
+                      .equals("topology.kubernetes.io/zone"))
+          .hasSize(3);
 
       runner.startPods(pods);
 

@@ -64,7 +64,8 @@ public final class SourceFilter implements MalformedRecordHandler {
             source.getColumnsList().stream().map(source.getTable()::getColumns).toList());
     this.fragment = fragment;
     this.checksum =
-        fragment.isPlanStateful() && Connectors.hasCapability(source.getTable(), TableCapability.REPLAYS_RECORDS)
+        fragment.isPlanStateful()
+                && Connectors.hasCapability(source.getTable(), TableCapability.REPLAYS_RECORDS)
             ? Optional.of(new InputChecksum(columns.size()))
             : Optional.empty();
     this.expiredTimes = fragment.findExpiredTimes();

@@ -51,7 +51,7 @@ public final class StreamFragment implements AutoCloseable {
   private final StreamSettings settings;
   private final RelationKinds kinds;
   private final int stageId;
-private final boolean isPlanStateful;
+  private final boolean isPlanStateful;
   private final FragmentRunner runner;
   private final DeadLetterWriter deadLetters;
   private long effectiveWatermarkMicros = Long.MIN_VALUE;
@@ -73,7 +73,10 @@ private final boolean isPlanStateful;
     this.settings = plan.getSettings();
     this.kinds = new RelationKinds(plan);
     this.stageId = stageId;
-this.isPlanStateful = plan.getStagesList().stream().flatMap(stage -> stage.getFragment().getNodesList().stream()).anyMatch(node -> !node.getStream().getOperatorId().isEmpty());
+    this.isPlanStateful =
+        plan.getStagesList().stream()
+            .flatMap(stage -> stage.getFragment().getNodesList().stream())
+            .anyMatch(node -> !node.getStream().getOperatorId().isEmpty());
     this.environment = environment;
     this.context = context;
     this.deadLetters =
@@ -256,9 +259,11 @@ this.isPlanStateful = plan.getStagesList().stream().flatMap(stage -> stage.getFr
   }
 
   /** Returns whether any stage of the job has state. */
-boolean isPlanStateful() { return isPlanStateful; }
+  boolean isPlanStateful() {
+    return isPlanStateful;
+  }
 
-public DeadLetterWriter getDeadLetters() {
+  public DeadLetterWriter getDeadLetters() {
     return deadLetters;
   }
 

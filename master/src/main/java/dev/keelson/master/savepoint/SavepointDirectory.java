@@ -140,8 +140,12 @@ public record SavepointDirectory(ObjectStore store, String uri) {
     }
     for (String name : objects.keySet()) {
       // The owner of a requested savepoint may still repair its manifest.
-boolean isKeptForOwner = name.startsWith(REQUESTED_PREFIX) && objects.getOrDefault(name, List.of()).contains(resolveName(name) + "/" + Savepoint.MANIFEST_NAME);
-if (isSavepointName(name) && !retainedNames.contains(name) && !isKeptForOwner) {
+      boolean isKeptForOwner =
+          name.startsWith(REQUESTED_PREFIX)
+              && objects
+                  .getOrDefault(name, List.of())
+                  .contains(resolveName(name) + "/" + Savepoint.MANIFEST_NAME);
+      if (isSavepointName(name) && !retainedNames.contains(name) && !isKeptForOwner) {
         deleteSavepoint(name);
       }
     }

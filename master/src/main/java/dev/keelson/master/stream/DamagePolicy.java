@@ -9,7 +9,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 
-/** Decides when the failures of a job's tasks show that a stored file of its checkpoint is damaged. */
+/**
+ * Decides when the failures of a job's tasks show that a stored file of its checkpoint is damaged.
+ */
 final class DamagePolicy {
   /** After this many restores without progress, the failures count as any others. */
   private static final int MAX_RESTORE_COUNT = 3;
@@ -30,7 +32,9 @@ final class DamagePolicy {
 
   private static List<String> listNamedUris(Failure failure, StreamCheckpoint checkpoint) {
     return DAMAGE_CODES.contains(FailureCodec.getErrorCode(failure))
-        ? CheckpointAssembler.listStateFiles(checkpoint).keySet().stream().filter(failure.getMessage()::contains).toList()
+        ? CheckpointAssembler.listStateFiles(checkpoint).keySet().stream()
+            .filter(failure.getMessage()::contains)
+            .toList()
         : List.of();
   }
 

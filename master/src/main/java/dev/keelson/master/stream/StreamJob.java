@@ -420,8 +420,8 @@ final class StreamJob {
     }
     if (restartPolicy.recordProgress(nowMillis)) {
       avoidedWorkerIds.clear();
-      }
-damagePolicy.recordProgress();
+    }
+    damagePolicy.recordProgress();
   }
 
   void handlePublication(long checkpointId, long nowMillis) {

@@ -1,10 +1,11 @@
 package dev.keelson.master.stream;
 
-import org.junit.jupiter.api.Test;
-import dev.keelson.protocol.control.StreamCheckpoint;
-import dev.keelson.protocol.FailureCodec;
-import dev.keelson.columnar.ErrorCode;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.protocol.FailureCodec;
+import dev.keelson.protocol.control.StreamCheckpoint;
+import org.junit.jupiter.api.Test;
 
 final class DamagePolicyTest {
   private final DamagePolicy policy = new DamagePolicy();
@@ -38,6 +39,8 @@ final class DamagePolicyTest {
   private boolean recordFailure(String missingUri, String stateUri) {
     StreamCheckpoint.Builder checkpoint = StreamCheckpoint.newBuilder();
     checkpoint.addOperatorsBuilder().addFilesBuilder().setUri(stateUri);
-    return policy.recordFailure(FailureCodec.createFailure(ErrorCode.PATH_NOT_FOUND, missingUri + " does not exist"), checkpoint.build());
+    return policy.recordFailure(
+        FailureCodec.createFailure(ErrorCode.PATH_NOT_FOUND, missingUri + " does not exist"),
+        checkpoint.build());
   }
 }
