@@ -157,7 +157,11 @@ public final class LocalJobRunner {
   }
 
   public static JobResult runPlan(JobPlan plan, Path directory) {
-    return new LocalJobRunner(directory, DEFAULT_CLUSTER, 0).runJob(plan, UnaryOperator.identity());
+    return runPlan(plan, directory, DEFAULT_CLUSTER);
+  }
+
+  public static JobResult runPlan(JobPlan plan, Path directory, ClusterShape cluster) {
+    return new LocalJobRunner(directory, cluster, 0).runJob(plan, UnaryOperator.identity());
   }
 
   public static JobResult runScript(String script, Path directory) {

@@ -12,6 +12,10 @@ import dev.keelson.execution.expression.ExpandOperator;
 import dev.keelson.execution.expression.ProjectOperator;
 import dev.keelson.execution.expression.UnnestOperator;
 import dev.keelson.execution.expression.ValuesOperator;
+import dev.keelson.execution.fingerprint.FingerprintEncodeOperator;
+import dev.keelson.execution.fingerprint.FingerprintFilterOperator;
+import dev.keelson.execution.fingerprint.FingerprintMergeOperator;
+import dev.keelson.execution.fingerprint.SubtractOperator;
 import dev.keelson.execution.join.JoinOperator;
 import dev.keelson.execution.join.SharedJoinBuilds;
 import dev.keelson.execution.join.page.PageDecoder;
@@ -68,6 +72,14 @@ final class BuiltInOperators {
                   node.getRangeIndex(), inputTypes.getFirst(), context, output)
               : new RangeIndexOperator(
                   node.getRangeIndex(), inputTypes.getFirst(), context, output);
+      case FINGERPRINT_ENCODE ->
+          new FingerprintEncodeOperator(node.getFingerprintEncode(), taskIndex, context, output);
+      case FINGERPRINT_MERGE ->
+          new FingerprintMergeOperator(node.getFingerprintMerge(), context, output);
+      case FINGERPRINT_FILTER ->
+          new FingerprintFilterOperator(node.getFingerprintFilter(), context, output);
+      case SUBTRACT ->
+          new SubtractOperator(node.getSubtract(), inputTypes.getFirst(), context, output);
       case HEAD -> new HeadOperator(node.getHead(), taskIndex, output);
       case UNION -> (_, batch) -> output.addBatch(batch);
 

@@ -26,7 +26,10 @@ final class LeafOrder {
         leaves.or(leavesByNode.get(inputNode));
       }
       leavesByNode.add(leaves);
-      if (node.hasJoin() || node.hasRangeIndex()) {
+      if (node.hasJoin()
+          || node.hasRangeIndex()
+          || node.hasFingerprintFilter()
+          || node.hasSubtract()) {
         BitSet buildLeaves = leavesByNode.get(node.getInputNodes(1));
         dependencies.add(new BuildDependency(leavesByNode.get(node.getInputNodes(0)), buildLeaves));
         if (node.getJoin().getIsBuildShared()) {

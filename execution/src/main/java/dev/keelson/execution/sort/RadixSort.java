@@ -3,7 +3,7 @@ package dev.keelson.execution.sort;
 import java.util.Arrays;
 
 /** Sorts non-negative longs by a range of their bits. It reuses its buffers. */
-final class RadixSort {
+public final class RadixSort {
   static final int MAX_DIGIT_BITS = 11;
 
   private static final int MIN_RADIX_COUNT = 96;
@@ -24,7 +24,7 @@ final class RadixSort {
    *
    * @param scratch is overwritten in the same range
    */
-  void sortValues(long[] values, long[] scratch, int from, int to, int lowBit, int highBit) {
+  public void sortValues(long[] values, long[] scratch, int from, int to, int lowBit, int highBit) {
     if (!sortIntoEither(values, scratch, from, to, lowBit, highBit)) {
       System.arraycopy(scratch, from, values, from, to - from);
     }

@@ -241,17 +241,24 @@ final class BatchJobManager {
               ? StagePlanner.setFirstStageId(
                   job.initialPlannerState, request.restartStageId().getAsInt())
               : job.plannerState;
-      executor.executeSequentially(request.jobId(), () -> planStep(request, job, plannerState));
+      ClusterShape shape =
+          new ClusterShape(
+              request.workerCount(),
+              request.slotCount(),
+              request.taskMemoryBytesPerSlot(),
+              scheduler.getByteSeconds());
+      executor.executeSequentially(
+          request.jobId(), () -> planStep(request, job, plannerState, shape));
     }
   }
 
   private void planStep(
-      SchedulerCommand.RequestPlanStep request, AdmittedJob job, ByteString plannerState)
+      SchedulerCommand.RequestPlanStep request,
+      AdmittedJob job,
+      ByteString plannerState,
+      ClusterShape shape)
       throws InterruptedException {
     String jobId = request.jobId();
-    ClusterShape shape =
-        new ClusterShape(
-            request.workerCount(), request.slotCount(), request.taskMemoryBytesPerSlot());
     long startMillis = loop.getNowMillis();
     Optional<PlanStep> step =
         (isBackfill(jobId)

@@ -441,7 +441,8 @@ public final class WorkerManager {
                 .mapToLong(
                     worker -> worker.getTaskMemoryBytes() / Math.max(1, worker.getSlotCount()))
                 .min()
-                .orElse(0)));
+                .orElse(0),
+            scheduler.getByteSeconds()));
   }
 
   public List<NodeStatus> listWorkers() {

@@ -248,6 +248,18 @@ public final class BatchScheduler {
         .map(job -> progressReporter.createProgress(job, nowMillis));
   }
 
+  /** Returns the time that a byte takes between two workers, or 0 if all have one address. */
+  public double getByteSeconds() {
+    long hostCount =
+        workers.getUsableWorkers().stream()
+            .map(worker -> worker.status.descriptor().getDataAddress())
+            .map(address -> address.substring(0, address.lastIndexOf(':') + 1))
+            .distinct()
+            .limit(2)
+            .count();
+    return hostCount > 1 ? networkCosts.getByteSeconds() : 0;
+  }
+
   /** Returns whether workers of the previous epoch may still be about to register. */
   public boolean isAwaitingRegistrations() {
     return isAwaitingRegistrations;

@@ -75,6 +75,11 @@ record BatchJobPlanner(ScriptAnalysis analysis, OptimizedPlan optimized) {
         .setMaxBroadcastRowCount(BatchOptions.BROADCAST_MAX_ROWS.getValue(options))
         .setMaxScanTaskRowCount(BatchOptions.SCAN_MAX_TASK_ROWS.getValue(options).orElse(0))
         .setMinHotRowCount(BatchOptions.SKEW_MIN_ROWS.getValue(options))
+        .setLookupMode(
+            StageOptions.RuleMode.valueOf(BatchOptions.LOOKUP_JOINS.getValue(options).name()))
+        .setFingerprintMode(
+            StageOptions.RuleMode.valueOf(
+                BatchOptions.DEDUPLICATION_FINGERPRINTS.getValue(options).name()))
         .build();
   }
 }

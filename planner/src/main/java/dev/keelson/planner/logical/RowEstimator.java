@@ -123,6 +123,7 @@ public final class RowEstimator {
       }
       case HEAD -> Math.min(inputRows, (double) operator.getHead().getLimit());
       case PAGE_DECODE -> operator.getPageDecode().getEstimatedRowCount();
+      case FINGERPRINT_FILTER -> inputRows * operator.getFingerprintFilter().getRepeatedFraction();
       case JOIN -> estimateJoinRows(node);
       case SORT -> {
         SortNode sort = operator.getSort();
@@ -140,7 +141,7 @@ public final class RowEstimator {
     if (isSemiJoin(node) && join.getResidualCondition().getCall().hasSelectivity()) {
       return probeRows * estimateSelectivity(join.getResidualCondition());
     }
-    if (!Joins.canSwapInputs(join.getType())) {
+    if (!Joins.canSwapInputs(join.getType()) || join.getIsLookup()) {
       return isSemiJoin(node) ? probeRows * DEFAULT_SELECTIVITY : probeRows;
     }
     if (join.getProbeKeyColumnsCount() == 0) {
@@ -184,7 +185,7 @@ public final class RowEstimator {
       rowCount =
           switch (node.getKind()) {
             case SCAN, EXCHANGE_READ -> leafSourceRowCounts.applyAsDouble(node);
-            case PROJECT, WINDOW, EXCHANGE_WRITE -> findSourceRows(node.getInput(0));
+            case PROJECT, WINDOW, SUBTRACT, EXCHANGE_WRITE -> findSourceRows(node.getInput(0));
             case PAGE_DECODE -> node.getOperator().getPageDecode().getSourceRowCount();
             case JOIN ->
                 findSourceRows(

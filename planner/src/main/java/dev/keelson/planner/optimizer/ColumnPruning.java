@@ -78,7 +78,7 @@ public final class ColumnPruning {
     BitSet inputs = new BitSet();
     switch (node.getKind()) {
       case SINK, RESULT -> inputs.set(0, firstInputCount);
-      case RECURSION, PARAMETER -> {
+      case RECURSION, PARAMETER, EXCHANGE_READ -> {
         outputs.set(0, node.getColumnCount());
         inputs.set(0, firstInputCount);
       }

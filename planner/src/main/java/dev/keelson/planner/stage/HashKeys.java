@@ -117,7 +117,7 @@ record HashKeys(List<Set<Integer>> keys) {
       case AGGREGATE -> mapToOutput(node.getOperator().getAggregate().getKeyColumnsList());
       case UNNEST -> mapToOutput(Nodes.listRange(0, node.getColumnCount() - 2));
       case JOIN -> mapThroughJoin(node, inputIndex);
-      case WINDOW, TOP_RANK, SORT -> this;
+      case WINDOW, TOP_RANK, SORT, SUBTRACT -> this;
       default -> NONE;
     };
   }

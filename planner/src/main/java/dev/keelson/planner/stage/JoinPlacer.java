@@ -36,6 +36,9 @@ final class JoinPlacer {
     if (inputs.getJoin().getIsBuildShared()) {
       return placer.placeNode(node.getInput(0)).map(_ -> inputs.placeWithInput(0));
     }
+    if (inputs.getJoin().getIsLookup()) {
+      return new LookupJoin(placer, plan, sizing, node).placeJoin();
+    }
     if (inputs.getJoin().getIsRedundant()) {
       return placeRedundantJoin();
     }
@@ -87,7 +90,7 @@ final class JoinPlacer {
     }
     if (candidate.isPresent()) {
       broadcaster.storeInput(candidate.getAsInt());
-    } else {
+    } else if (!new LookupJoin(placer, plan, sizing, node).tryRewriteJoin()) {
       shuffler.shuffleInputs();
     }
     return Optional.empty();

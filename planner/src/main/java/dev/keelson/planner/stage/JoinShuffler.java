@@ -82,7 +82,7 @@ final class JoinShuffler {
   private boolean hasRowsOfMeasuredInputs(LogicalNode input) {
     return switch (input.getKind()) {
       case EXCHANGE_READ -> plan.isMeasured(input);
-      case PROJECT, WINDOW, RANGE_INDEX, EXCHANGE_WRITE ->
+      case PROJECT, WINDOW, RANGE_INDEX, SUBTRACT, EXCHANGE_WRITE ->
           hasRowsOfMeasuredInputs(input.getInput(0));
       case UNION -> input.getInputs().stream().allMatch(this::hasRowsOfMeasuredInputs);
       default -> false;

@@ -108,6 +108,12 @@ final class NodePlacer {
         aggregate.getHighCardinalityKeysList().stream().map(aggregate::getKeyColumns).toList());
   }
 
+  /** Returns how many consumers of {@code node} would shuffle it by {@code keys}. */
+  long countConsumersOfKeys(LogicalNode node, HashKeys keys) {
+    return new PartitioningDemand(consumers, input -> isTooLargeToBroadcast(input, node))
+        .countConsumers(node, keys);
+  }
+
   private boolean isTooLargeToBroadcast(LogicalNode build, LogicalNode probe) {
     return !sizing.isLikelyBroadcast(estimateRows(build), build, estimateRows(probe));
   }
@@ -140,6 +146,7 @@ final class NodePlacer {
                     yield predictPlacement(node.getInput(inputIndex))
                         .map(input -> input.mapThrough(node, inputIndex));
                   }
+                  case SUBTRACT -> predictPlacement(node.getInput(0));
                   case PROJECT, AGGREGATE, WINDOW, TOP_RANK ->
                       predictPlacement(node.getInput(0))
                           .filter(
@@ -201,7 +208,13 @@ final class NodePlacer {
       case UNION -> placeUnion(node);
       case SINK -> new SinkPlacer(this, plan, sizing, consumers).placeSink(node);
       case RANGE_INDEX -> placeRangeIndex(node);
-      case AGGREGATE, WINDOW, TOP_RANK, SORT ->
+      case FINGERPRINT_MERGE, FINGERPRINT_FILTER, SUBTRACT ->
+          new FingerprintPlacer(this, plan, sizing).placeNode(node);
+      case TOP_RANK ->
+          new FingerprintRule(this, plan, sizing, node).tryBlockNode()
+              ? Optional.empty()
+              : placeGrouped(node, getGroupingColumns(operator));
+      case AGGREGATE, WINDOW, SORT ->
           AggregateSteps.isPartial(node)
               ? placeWithInput(node)
               : placeGrouped(node, getGroupingColumns(operator));
@@ -231,9 +244,7 @@ final class NodePlacer {
         || placement.getGroup().isSingle()
         || placement.keys().isCoveredBy(keys.listColumns())
         || sizing.fitsSingleTask(rowCount, 0)
-        || new PartitioningDemand(consumers, input -> isTooLargeToBroadcast(input, node))
-                .countConsumers(node, keys)
-            < 2) {
+        || countConsumersOfKeys(node, keys) < 2) {
       return false;
     }
     LogicalNode input = node.copyNode();

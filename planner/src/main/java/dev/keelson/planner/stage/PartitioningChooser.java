@@ -104,25 +104,25 @@ final class PartitioningChooser {
   }
 
   private Optional<Preference> findPreference(LogicalNode consumer, HashKeys keys) {
-    KeySubsets subsets =
-        new KeySubsets(
+    return findPartitionedJoin(consumer, keys, 0)
+        .or(() -> chooseKeySubset(consumer, keys).map(indexes -> new Preference(indexes, 0, 0)));
+  }
+
+  /** Returns positions in {@code keys}, which are columns of the output of {@code consumer}. */
+  Optional<List<Integer>> chooseKeySubset(LogicalNode consumer, HashKeys keys) {
+    return new KeySubsets(
             consumers,
             consumer.getOperator().getAggregate().getHighCardinalityKeysList(),
             this::isShuffledJoinInput,
-            this::isSmallerJoinInput);
-    return findPartitionedJoin(consumer, keys, 0)
-        .or(
-            () ->
-                subsets
-                    .chooseSubset(consumer, keys)
-                    .map(keyIndexes -> new Preference(keyIndexes, 0, 0)));
+            this::isSmallerJoinInput)
+        .chooseSubset(consumer, keys);
   }
 
   /**
    * Returns whether the other input is certainly too large for a broadcast, or is as large as this
    * one.
    */
-  private boolean isShuffledJoinInput(Edge edge) {
+  boolean isShuffledJoinInput(Edge edge) {
     LogicalNode other = edge.consumer().getInput(1 - edge.inputIndex());
     return !edge.consumer().getOperator().getJoin().getIsBuildShared()
         && (other.equals(edge.getInput()) || JoinInputs.hasKnownSize(other))
@@ -130,7 +130,7 @@ final class PartitioningChooser {
             placer.estimateRows(other), other, placer.estimateRows(edge.getInput()));
   }
 
-  private boolean isSmallerJoinInput(Edge edge) {
+  boolean isSmallerJoinInput(Edge edge) {
     return 2 * placer.estimateRows(edge.getInput())
         < placer.estimateRows(edge.consumer().getInput(1 - edge.inputIndex()));
   }

@@ -63,7 +63,7 @@ final class Sizing {
   /** Beyond this, small blocks cost more than splitting fewer partitions into sub-partitions. */
   private static final int MAX_UNSPLIT_PARTITION_COUNT = 4096;
 
-  private static final int MAX_PARTITION_COUNT = 1 << 15;
+  static final int MAX_PARTITION_COUNT = 1 << 15;
 
   /** If a writer's memory holds fewer rows per partition, it is cheaper to let readers spill. */
   private static final double MIN_BLOCK_ROWS = 128;
@@ -353,6 +353,14 @@ final class Sizing {
   /** Returns whether all workers build this table in less time than a stage takes. */
   boolean isTinyBuild(double rowCount) {
     return !hasFixedPartitionCount() && !isLargeCluster() && rowCount <= MAX_TINY_BUILD_ROWS;
+  }
+
+  /**
+   * Returns the time that a row of {@code rowBytes} in memory spends on the network in a shuffle.
+   */
+  double estimateTransferSeconds(double rowBytes) {
+    double remoteFraction = 1 - 1.0 / cluster.workerCount();
+    return rowBytes / ASSUMED_COMPRESSION_RATIO * remoteFraction * cluster.byteSeconds();
   }
 
   boolean isLargeCluster() {

@@ -188,6 +188,7 @@ final class StageBuilder {
     SplitInterleaving.interleavePrunedScans(nodes, plan, sizing, estimator);
     TaskLayout tasks = new TaskLayout(plan, sizing, group, nodeIndexes);
     ReplicatedBuilds.listReplicatedNodes(nodes).forEach(tasks::addSplitsToEachTask);
+    nodes.forEach(tasks::addRoutedSlices);
     Fragment.Builder fragment = fragmentPlan.encodeFragment().toBuilder();
     nodeIndexes.forEach(
         (node, index) ->
@@ -264,6 +265,8 @@ final class StageBuilder {
       return layout
           .setIsSizeAssumed(placer.isSizeAssumed(output.write()))
           .setKind(ExchangeLayout.Kind.RANGE)
+          .setNeedsTaskPerPartition(write.getNeedsTaskPerPartition())
+          .setPartitionsPerMap(write.getPartitionsPerMap())
           .setPartitionCount(write.getPartitionCount());
     }
     if (!Exchanges.isUnpartitioned(write)) {

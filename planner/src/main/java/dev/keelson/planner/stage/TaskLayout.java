@@ -3,6 +3,7 @@ package dev.keelson.planner.stage;
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.RowEstimator;
 import dev.keelson.protocol.plan.AggregateNode;
+import dev.keelson.protocol.plan.ExchangeId;
 import dev.keelson.protocol.plan.ExchangeSlice;
 import dev.keelson.protocol.plan.SubPartitioning;
 import dev.keelson.protocol.plan.Task;
@@ -99,6 +100,36 @@ final class TaskLayout {
     }
   }
 
+  /** If {@code node} is a ROUTED leaf, gives each task the partitions that are addressed to it. */
+  void addRoutedSlices(LogicalNode node) {
+    if (!plan.hasLayout(node, ExchangeLayout.Kind.ROUTED)) {
+      return;
+    }
+    ExchangeId target = plan.getLayout(node).getRouting().getTarget();
+    for (LogicalNode leaf : nodeIndexes.keySet()) {
+      if (plan.hasLayout(leaf, ExchangeLayout.Kind.STORED)
+          && RemainingPlan.getExchangeId(leaf).equals(target)) {
+        tasks.replaceAll(task -> addRoutedSlice(task, node, leaf));
+      }
+    }
+  }
+
+  private Task addRoutedSlice(Task task, LogicalNode routedLeaf, LogicalNode targetLeaf) {
+    Task.Builder result = task.toBuilder();
+    for (ExchangeSlice slice : task.getSlicesList()) {
+      if (slice.getNodeIndex() == getNodeIndex(targetLeaf)) {
+        RoutedExchanges.addSlice(
+            result,
+            getNodeIndex(routedLeaf),
+            plan.getLayout(routedLeaf),
+            slice,
+            plan.getLayout(targetLeaf),
+            subPartitionings.get(slice.getNodeIndex()));
+      }
+    }
+    return result.build();
+  }
+
   List<Task> getTasks() {
     return tasks;
   }
@@ -163,13 +194,24 @@ final class TaskLayout {
       task.addSlices(createSlice(leaf, 0, partitionCount).setMapStart(start).setMapEnd(end));
       return;
     }
-    if (plan.findDividedSplit(leaf).isPresent()) {
-      task.addSplitsBuilder().setNodeIndex(getNodeIndex(leaf)).setPartStart(start).setPartEnd(end);
+    if (plan.findDividedSplit(leaf).orElse(null) instanceof PinnedSplit divided) {
+      if (divided.getSampledPartsCount() == 0) {
+        addParts(task, leaf, start, end);
+      } else {
+        divided
+            .getSampledPartsList()
+            .subList(start, end)
+            .forEach(part -> addParts(task, leaf, part, part + 1));
+      }
       return;
     }
     for (PinnedSplit split : plan.getSplits(leaf).subList(start, end)) {
       task.addSplits(split.getSplit().toBuilder().setNodeIndex(getNodeIndex(leaf)));
     }
+  }
+
+  private void addParts(Task.Builder task, LogicalNode scan, int start, int end) {
+    task.addSplitsBuilder().setNodeIndex(getNodeIndex(scan)).setPartStart(start).setPartEnd(end);
   }
 
   private void dividePartitions(TaskGroup group, List<LogicalNode> leaves) {
@@ -212,7 +254,10 @@ final class TaskLayout {
     } else if (sizing.hasFixedPartitionCount()) {
       taskRows = Math.min(taskRows, sizing.getMinFixedTaskRows());
     }
-    findCuts(rangeRows, hasSubPartitions ? 0 : taskRows)
+    boolean needsTaskPerPartition =
+        hasSubPartitions
+            || leaves.stream().anyMatch(leaf -> plan.getLayout(leaf).getNeedsTaskPerPartition());
+    findCuts(rangeRows, needsTaskPerPartition ? 0 : taskRows)
         .forEach(cut -> starts.add(allowedBoundaries[cut]));
     Map<Integer, Double> splitRangeRows = new HashMap<>();
     for (int partition : group.getSplitPartitions()) {

@@ -103,6 +103,8 @@ final class BatchFuzzTest {
     options.put("batch.join.broadcast.max-rows", choices.chooseText("", "0", "500", "2000000"));
     options.put("batch.skew.min-rows", choices.chooseText("", "1", "1000"));
     options.put("batch.scan.max-task-rows", choices.chooseText("", "1"));
+    options.put("batch.deduplication.fingerprints", choices.chooseText("", "always"));
+    options.put("batch.join.lookup", choices.chooseText("", "always"));
     options.values().removeIf(String::isEmpty);
     int workerCount = choices.chooseElement(List.of(1, 2, 4, 4, 40));
     return new PlanSettings(

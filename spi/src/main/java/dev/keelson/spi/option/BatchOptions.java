@@ -18,6 +18,13 @@ public final class BatchOptions {
     OFF
   }
 
+  /** Whether the planner applies a rule when its estimates favor it, wherever it can, or never. */
+  public enum RuleMode {
+    AUTO,
+    ALWAYS,
+    NEVER
+  }
+
   public enum UnwrittenPartitionPolicy {
     FAIL,
     KEEP
@@ -40,6 +47,18 @@ public final class BatchOptions {
   public static final JobOption<Integer> SKEW_MIN_ROWS =
       declareOption(
           "batch.skew.min-rows", BATCH, createIntegerParser(1, Integer.MAX_VALUE), 250_000);
+
+  /** See journal/fingerprints.md. */
+  public static final JobOption<RuleMode> DEDUPLICATION_FINGERPRINTS =
+      declareOption(
+          "batch.deduplication.fingerprints",
+          BATCH,
+          createEnumParser(RuleMode.class),
+          RuleMode.AUTO);
+
+  /** See journal/lookup-joins.md. */
+  public static final JobOption<RuleMode> LOOKUP_JOINS =
+      declareOption("batch.join.lookup", BATCH, createEnumParser(RuleMode.class), RuleMode.AUTO);
 
   public static final JobOption<LineageCheckpointMode> LINEAGE_CHECKPOINT_MODE =
       declareOption(
