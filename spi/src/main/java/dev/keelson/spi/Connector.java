@@ -154,6 +154,14 @@ public interface Connector {
     return false;
   }
 
+  /**
+   * Returns, without I/O, the catalog with the name and the options of {@code catalog}, if the
+   * connector has catalogs.
+   */
+  default Optional<ExternalCatalog> openCatalog(TableDefinition catalog, ConnectorContext context) {
+    return Optional.empty();
+  }
+
   TableSource createSource(TableDefinition table, ConnectorContext context);
 
   TableSink createSink(SinkDefinition sink, ConnectorContext context);

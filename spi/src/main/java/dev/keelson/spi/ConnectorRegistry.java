@@ -61,4 +61,9 @@ public class ConnectorRegistry {
   public Optional<StoredTable> findStoredTable(TableDefinition table) {
     return Connectors.getConnector(table).findStoredTable(table, context);
   }
+
+  /** {@code catalog} is a result of {@link Connectors#defineCatalog}. */
+  public ExternalCatalog openCatalog(TableDefinition catalog) {
+    return Connectors.getConnector(catalog).openCatalog(catalog, context).orElseThrow();
+  }
 }

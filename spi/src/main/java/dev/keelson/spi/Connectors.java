@@ -25,6 +25,8 @@ public final class Connectors {
           ServiceLoader.load(Connector.class, Connector.class.getClassLoader()),
           Connector::getName);
 
+  private static final String CATALOG_TYPE = "type";
+
   private Connectors() {}
 
   public static List<Connector> listConnectors() {
@@ -120,6 +122,37 @@ public final class Connectors {
     return table.toBuilder()
         .putOptions(TableOptions.PATH, ObjectUris.resolveUri(path, workingDirectory))
         .build();
+  }
+
+  /** Converts the options of CREATE CATALOG, whose {@code type} selects the connector. */
+  public static TableDefinition defineCatalog(String name, Map<String, String> options) {
+    String type = options.getOrDefault(CATALOG_TYPE, "");
+    TableDefinition catalog =
+        TableDefinition.newBuilder()
+            .setName(name)
+            .putAllOptions(options)
+            .removeOptions(CATALOG_TYPE)
+            .putOptions(TableOptions.CONNECTOR, type)
+            .build();
+    if (options.containsKey(TableOptions.CONNECTOR)
+        || !hasCapability(catalog, TableCapability.HAS_CATALOG)) {
+      throw new KeelsonException(
+          ErrorCode.INVALID_OPTION,
+          "Option '%s' of catalog %s is '%s'; expected one of %s, and no option '%s'"
+              .formatted(
+                  CATALOG_TYPE,
+                  name,
+                  type,
+                  Maps.filterValues(
+                          CONNECTORS_BY_NAME,
+                          connector ->
+                              connector
+                                  .getCapabilities(catalog)
+                                  .contains(TableCapability.HAS_CATALOG))
+                      .keySet(),
+                  TableOptions.CONNECTOR));
+    }
+    return catalog;
   }
 
   public static boolean hasConnector(TableDefinition table) {

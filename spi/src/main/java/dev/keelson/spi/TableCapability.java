@@ -39,6 +39,8 @@ public enum TableCapability {
    * the planned commands of its definition. The sink takes the mode {@code COMMAND}.
    */
   HAS_HISTORY,
+  /** The table belongs to an {@link ExternalCatalog}, which alone defines it. */
+  HAS_CATALOG,
 
   /** The sink computes the defaults of {@code SinkDefinition.defaulted_columns} when it commits. */
   APPLIES_DEFAULTS_AT_COMMIT,

@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 
 /** Serves every supported URI scheme. The S3 client is created by the first {@code s3://} call. */
 public final class ObjectStores implements ObjectStore, AutoCloseable {
@@ -34,6 +35,14 @@ public final class ObjectStores implements ObjectStore, AutoCloseable {
             .collect(
                 Collectors.toMap(Map.Entry::getKey, entry -> new S3Connection(entry.getValue()))),
         false);
+  }
+
+  /**
+   * Signs each S3 request with the current {@code credentials} instead of those in {@code
+   * environment}.
+   */
+  public ObjectStores(Map<String, String> environment, AwsCredentialsProvider credentials) {
+    this(new S3Connection(environment, () -> credentials), Map.of(), false);
   }
 
   private ObjectStores(

@@ -66,13 +66,22 @@ final class S3Clients {
       Map<String, String> environment,
       S3CredentialMonitor credentialMonitor,
       Duration throttlingTimeout) {
+    return createClient(
+        environment, selectCredentials(environment), credentialMonitor, throttlingTimeout);
+  }
+
+  static BackpressureClient createClient(
+      Map<String, String> environment,
+      AwsCredentialsProvider credentials,
+      S3CredentialMonitor credentialMonitor,
+      Duration throttlingTimeout) {
     String region =
         findVariable(environment, "AWS_REGION", "AWS_DEFAULT_REGION").orElse("us-east-1");
     S3ClientBuilder builder =
         S3Client.builder()
             .region(Region.of(region))
             .defaultsMode(DefaultsMode.STANDARD)
-            .credentialsProvider(selectCredentials(environment))
+            .credentialsProvider(credentials)
             .httpClientBuilder(new HttpClientBuilder())
             // Waiting for "100 Continue" costs a round trip, which only a large body is worth.
             .serviceConfiguration(
@@ -109,16 +118,18 @@ final class S3Clients {
     @Override
     public SdkHttpClient buildWithDefaults(AttributeMap serviceDefaults) {
       return new InterruptibleHttpClient(
-          new HedgingHttpClient(
-              Apache5HttpClient.builder()
-                  .connectionTimeout(CONNECTION_TIMEOUT)
-                  .socketTimeout(SOCKET_TIMEOUT)
-                  // The callers and BackpressureClient limit the concurrency.
-                  .maxConnections(Integer.MAX_VALUE)
-                  .connectionMaxIdleTime(MAX_CONNECTION_IDLE_TIME)
-                  .expectContinueEnabled(false)
-                  .buildWithDefaults(serviceDefaults)));
+          new HedgingHttpClient(configureHttpClient().buildWithDefaults(serviceDefaults)));
     }
+  }
+
+  static Apache5HttpClient.Builder configureHttpClient() {
+    return Apache5HttpClient.builder()
+        .connectionTimeout(CONNECTION_TIMEOUT)
+        .socketTimeout(SOCKET_TIMEOUT)
+        // The callers and BackpressureClient limit the concurrency.
+        .maxConnections(Integer.MAX_VALUE)
+        .connectionMaxIdleTime(MAX_CONNECTION_IDLE_TIME)
+        .expectContinueEnabled(false);
   }
 
   static Duration getWriteTimeout(long bodyLength) {
@@ -131,7 +142,7 @@ final class S3Clients {
         && response.statusCode() == HttpURLConnection.HTTP_CONFLICT;
   }
 
-  private static AwsCredentialsProvider selectCredentials(Map<String, String> environment) {
+  static AwsCredentialsProvider selectCredentials(Map<String, String> environment) {
     Optional<String> keyId = findVariable(environment, "AWS_ACCESS_KEY_ID");
     Optional<String> secretKey = findVariable(environment, "AWS_SECRET_ACCESS_KEY");
     if (keyId.isPresent() && secretKey.isPresent()) {

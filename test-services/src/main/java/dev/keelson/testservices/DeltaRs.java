@@ -1,8 +1,6 @@
 package dev.keelson.testservices;
 
 import com.google.common.base.Suppliers;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Supplier;
@@ -13,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  * SQL, in which the table is named {@code target}. A refusal is an {@link EngineException}.
  */
 public final class DeltaRs {
-  private static final Supplier<EngineProcess> PROCESS = Suppliers.memoize(DeltaRs::startProcess);
+  private static final Supplier<EngineProcess> PROCESS =
+      Suppliers.memoize(() -> EngineProcess.startPython("test-python", "delta_rs_driver.py"));
 
   private DeltaRs() {}
 
@@ -53,14 +52,5 @@ public final class DeltaRs {
   private static List<List<@Nullable String>> callFunction(
       String name, Path table, String... arguments) {
     return PROCESS.get().sendRequest(List.of(name, table.toString(), List.of(arguments)));
-  }
-
-  private static EngineProcess startProcess() {
-    try {
-      String python = Programs.findCachedFile("test-python/bin/python").toString();
-      return new EngineProcess("delta-rs", List.of(python), "delta_rs_driver.py");
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 }

@@ -40,6 +40,21 @@ final class EngineProcess {
         service.startWithPipes(command, Map.of("LC_ALL", "C.UTF-8", "SPARK_LOCAL_IP", "127.0.0.1"));
   }
 
+  /**
+   * Runs the resource {@code driverName} in the installed Python environment {@code
+   * environmentName}.
+   */
+  static EngineProcess startPython(String environmentName, String driverName) {
+    try {
+      return new EngineProcess(
+          environmentName,
+          List.of(Programs.findCachedFile(environmentName + "/bin/python").toString()),
+          driverName);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   synchronized List<List<@Nullable String>> sendRequest(Object request) {
     Future<?> timeout =
         CompletableFuture.runAsync(

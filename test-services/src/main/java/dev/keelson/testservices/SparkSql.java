@@ -6,6 +6,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -50,9 +51,22 @@ public final class SparkSql {
     return DELTA_PROCESS.get().sendRequest(sql);
   }
 
-  /** Like {@link #runStatement}, in a session with Iceberg. {@code SET} defines its catalogs. */
+  /** Like {@link #runStatement}, in a session with Iceberg. */
   public static List<List<@Nullable String>> runIcebergStatement(String sql) {
     return ICEBERG_PROCESS.get().sendRequest(sql);
+  }
+
+  /**
+   * Defines a catalog of {@link #runIcebergStatement} that caches nothing. {@code name} must be
+   * new.
+   */
+  public static void defineIcebergCatalog(String name, Map<String, String> options) {
+    String setting = "SET `spark.sql.catalog.%s%s`=%s";
+    runIcebergStatement(setting.formatted(name, "", "org.apache.iceberg.spark.SparkCatalog"));
+    runIcebergStatement(setting.formatted(name, ".cache-enabled", false));
+    options.forEach((key, value) -> runIcebergStatement(setting.formatted(name, "." + key, value)));
+    // With its cache of delete files, Spark returns rows again that it has omitted before.
+    runIcebergStatement("SET `spark.sql.iceberg.executor-cache.enabled`=false");
   }
 
   /** Returns the name by which a statement refers to the Delta table in {@code directory}. */

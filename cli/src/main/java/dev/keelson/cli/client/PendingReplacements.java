@@ -66,7 +66,14 @@ final class PendingReplacements {
         && drop.kind() == CatalogEntry.Kind.SCHEMA) {
       replacementsByTable
           .keySet()
-          .removeIf(table -> table.schemaName().equalsIgnoreCase(drop.subject().value()));
+          .removeIf(
+              table ->
+                  table
+                      .schemaName()
+                      .equals(
+                          TableName.resolveSchemaName(
+                              drop.subject().value(),
+                              TableName.parseCatalogName(table.schemaName()))));
     }
     if (target.isEmpty()
         || statement

@@ -27,6 +27,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -363,7 +364,8 @@ final class ShellScript {
         sessionOptions.remove(CommonOptions.TIME_ZONE.key());
       }
     } else if (statement instanceof Statement.Use) {
-      sessionOptions.put(CommonOptions.SCHEMA.key(), name);
+      sessionOptions.put(
+          CommonOptions.SCHEMA.key(), name.contains(".") ? name : resolveSchemaName(name));
       staleDefinitionCount = definitions.size();
     } else if (changesCatalog(statement) || dropsLocalName(statement)) {
       if (dropsLocalName(statement)) {
@@ -453,9 +455,14 @@ final class ShellScript {
           default -> false;
         };
     return Optional.of(
-            name.isQualified()
-                ? name
-                : new TableName(findSchemaName().orElse(""), name.simpleName()))
+            new TableName(
+                name.isQualified()
+                    ? resolveSchemaName(name.schemaName())
+                    : findSchemaName()
+                        .map(
+                            current -> TableName.resolveSchemaName(current, TableName.CATALOG_NAME))
+                        .orElse(""),
+                name.simpleName()))
         .filter(qualified -> isTarget && qualified.isQualified())
         .map(TableName::toLowerCase);
   }
@@ -528,6 +535,12 @@ final class ShellScript {
   private static boolean isReplacingView(Statement statement) {
     return statement instanceof Statement.CreateView view
         && view.conflictPolicy() == Statement.ConflictPolicy.REPLACE;
+  }
+
+  private String resolveSchemaName(String writtenName) {
+    return TableName.resolveSchemaName(
+        writtenName,
+        TableName.parseCatalogName(findSchemaName().orElse("").toLowerCase(Locale.ROOT)));
   }
 
   /** USE overrides the {@code -D} option, which only gives the session's first schema. */

@@ -2,6 +2,7 @@ package dev.keelson.cli.client;
 
 import com.google.common.base.Preconditions;
 import com.google.common.collect.Lists;
+import dev.keelson.planner.catalog.TableName;
 import dev.keelson.planner.script.Lexeme;
 import dev.keelson.planner.script.Token;
 import java.util.ArrayList;
@@ -95,13 +96,20 @@ final class StatementText {
     int nameStart = Lexeme.listLexemes(text).get(4).start();
     return text.substring(0, nameStart)
         + " "
-        + quoteIdentifier(schemaName)
+        + formatSchemaName(schemaName)
         + "."
         + text.substring(nameStart);
   }
 
   static String formatUse(String schemaName) {
-    return "USE %s;".formatted(quoteIdentifier(schemaName));
+    return "USE %s;".formatted(formatSchemaName(schemaName));
+  }
+
+  /** The result does not depend on the catalog that is in use. */
+  private static String formatSchemaName(String schemaName) {
+    return TableName.CATALOG_NAME
+        + "."
+        + quoteIdentifier(TableName.resolveSchemaName(schemaName, TableName.CATALOG_NAME));
   }
 
   private static String quoteIdentifier(String name) {

@@ -109,6 +109,16 @@ public final class JobPrivileges {
                     .stream())
         .filter(entry -> entry.getKind() == CatalogEntry.Kind.VIEW)
         .forEach(view -> usedSchemaNames.add(view.getSchemaName()));
+    // The tables of an external catalog have no entries, and DROP CATALOG deletes its grants.
+    submission.getRequiredPrivilegesMap().keySet().stream()
+        .filter(
+            name ->
+                name.contains(".")
+                    && catalog
+                        .findEntry(TableName.ofSchema(name))
+                        .filter(entry -> entry.getKind() == CatalogEntry.Kind.SCHEMA)
+                        .isEmpty())
+        .forEach(usedSchemaNames::add);
     // Such a job ends by itself, and the tables that its script creates have no entries until then.
     boolean isViewRefresh =
         submission.hasViewJob() && !submission.getViewJob().hasFreshnessMillis();

@@ -79,7 +79,7 @@ record JobStatements(ClientSession session) {
 
   /** Fills in what {@code ticket} says about {@code statement}. */
   void describeStatement(Unwrapped statement, StatementTicket.Builder ticket) {
-    TableName.validateCatalogName(session.catalogName());
+
     classifyStatement(new StatementHead(statement.sql()), ticket);
     Map<String, String> options = SessionProperties.convertProperties(session.properties());
     ticket.setWritesDeadLetters(
@@ -98,8 +98,9 @@ record JobStatements(ClientSession session) {
         .equals(SqlDialect.TRINO.getName())) {
       options.put(CommonOptions.TIME_ZONE.key(), TimeZones.parseZone(session.timeZone()).getId());
     }
-    if (!session.schemaName().isEmpty()) {
-      options.put(CommonOptions.SCHEMA.key(), session.schemaName());
+    if (!session.schemaName().isEmpty()
+        || !session.catalogName().equalsIgnoreCase(TableName.CATALOG_NAME)) {
+      options.put(CommonOptions.SCHEMA.key(), session.catalogName() + "." + session.schemaName());
     }
     // A view would keep its author's name instead of its reader's, so the planner refuses it there.
     String sql =
@@ -173,8 +174,12 @@ record JobStatements(ClientSession session) {
     }
   }
 
-  private static String parseSchemaName(StatementHead head) {
-    String name = TableName.parseSchemaName(head.readNameParts()).toLowerCase(Locale.ROOT);
+  /** Returns {@code catalog.schema}. */
+  private String parseSchemaName(StatementHead head) {
+    String written = TableName.parseSchemaName(head.readNameParts());
+    String name =
+        (written.contains(".") ? written : session.catalogName() + "." + written)
+            .toLowerCase(Locale.ROOT);
     if (!name.matches("[!-~]([ -~]*[!-~])?")) {
       throw new KeelsonException(
           ErrorCode.UNSUPPORTED,

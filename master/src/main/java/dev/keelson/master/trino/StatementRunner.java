@@ -1,6 +1,7 @@
 package dev.keelson.master.trino;
 
 import com.google.common.base.Enums;
+import com.google.common.base.Splitter;
 import dev.keelson.api.client.JobState;
 import dev.keelson.api.client.JobStatus;
 import dev.keelson.columnar.ErrorCode;
@@ -12,7 +13,6 @@ import dev.keelson.master.request.RequestRefusedException.Reason;
 import dev.keelson.master.result.ResultReader;
 import dev.keelson.master.state.JobRecords;
 import dev.keelson.master.state.ReplicatedState;
-import dev.keelson.planner.catalog.TableName;
 import dev.keelson.protocol.client.StatementTicket;
 import dev.keelson.protocol.http.ServerRequest;
 import dev.keelson.protocol.http.ServerResponse;
@@ -20,6 +20,7 @@ import dev.keelson.protocol.log.JobRecord;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.time.Duration;
+import java.util.List;
 import java.util.OptionalInt;
 import java.util.Set;
 
@@ -130,9 +131,8 @@ final class StatementRunner implements AutoCloseable {
       response.setUpdateCount(leader.getResultReader().readChangedRowCount(job));
     }
     if (!ticket.getNewSchemaName().isEmpty()) {
-      response
-          .addHeader("Set-Catalog", TableName.CATALOG_NAME)
-          .addHeader("Set-Schema", ticket.getNewSchemaName());
+      List<String> parts = Splitter.on('.').limit(2).splitToList(ticket.getNewSchemaName());
+      response.addHeader("Set-Catalog", parts.getFirst()).addHeader("Set-Schema", parts.getLast());
     }
     return response.setUpdateType(ticket.getUpdateType()).buildResponse(request);
   }

@@ -64,7 +64,7 @@ record CatalogImporter(ScriptAnalysis analysis) {
     if (!name.isQualified()
         || !name.equals(name.toLowerCase())
         || entry.getKind() == Kind.UNRECOGNIZED
-        || name.simpleName().isEmpty() != (entry.getKind() == Kind.SCHEMA)) {
+        || name.simpleName().isEmpty() != CatalogEntries.isContainer(entry.getKind())) {
       throw new KeelsonException(
           ErrorCode.MALFORMED_INPUT, "The exported entry '%s' is malformed".formatted(name));
     }

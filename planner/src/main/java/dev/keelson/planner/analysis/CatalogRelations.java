@@ -9,10 +9,14 @@ import dev.keelson.columnar.KeelsonException;
 import dev.keelson.formats.io.ParallelRequests;
 import dev.keelson.planner.catalog.CatalogEditor;
 import dev.keelson.planner.catalog.CatalogEntries;
+import dev.keelson.planner.catalog.CatalogSnapshot;
 import dev.keelson.planner.catalog.ColumnChanges;
 import dev.keelson.planner.catalog.DeclaredClauses;
 import dev.keelson.planner.catalog.TableName;
 import dev.keelson.planner.catalog.Warehouse;
+import dev.keelson.planner.metadata.CatalogListing;
+import dev.keelson.planner.metadata.ClusterListing;
+import dev.keelson.planner.metadata.ExternalListing;
 import dev.keelson.planner.metadata.InformationTable;
 import dev.keelson.planner.metadata.SystemViews;
 import dev.keelson.planner.scan.TableDefinitions;
@@ -121,25 +125,51 @@ final class CatalogRelations {
   }
 
   Optional<Relation> findRelation(TableName name) {
-    if (name.schemaName().equals(CatalogEditor.INFORMATION_SCHEMA)) {
+    if (editor.isInformationSchema(name.schemaName())) {
       analysis.markMetadataRead();
-      return InformationTable.findTable(name)
+      return InformationTable.findTable(name.simpleName())
           .map(
               table ->
                   analysis
                       .getInformationScans()
-                      .createRelation(table, editor.getVisibleSnapshot()));
+                      .createRelation(table, listCatalogs(name.schemaName())));
     }
     if (name.isSystem()) {
       return SystemViews.findQuery(name).map(sql -> views.compileSystemView(name, sql));
     }
     views.recordRead(name);
+    if (analysis.getExternalTables().findName(name).orElse(null)
+        instanceof ExternalTables.Name external) {
+      return analysis
+          .getExternalTables()
+          .findRelation(external)
+          .map(table -> views.bindInput(name, table, List.of()));
+    }
     return editor
         .findEntry(name)
         .map(
             entry ->
                 views.bindInput(
                     name, resolveEntry(entry), pendingCommandsById.get(entry.getTableId())));
+  }
+
+  /** Returns the catalogs that the information schema {@code schemaName} describes. */
+  private List<CatalogListing> listCatalogs(String schemaName) {
+    CatalogSnapshot visible = editor.getVisibleSnapshot();
+    return editor.listVisibleCatalogNames().stream()
+        .filter(
+            name ->
+                schemaName.equals(TableName.SYSTEM_INFORMATION_SCHEMA)
+                    || name.equals(TableName.parseCatalogName(schemaName)))
+        .<CatalogListing>map(
+            name ->
+                name.equals(TableName.CATALOG_NAME)
+                    ? new ClusterListing(visible, analysis.getDescriber())
+                    : new ExternalListing(
+                        name,
+                        () -> analysis.getExternalTables().openCatalog(name),
+                        editor.createVisibilityFilter(visible)))
+        .toList();
   }
 
   private Relation resolveEntry(CatalogEntry entry) {
@@ -161,6 +191,10 @@ final class CatalogRelations {
   /** Returns the table that a statement changes. */
   Optional<Table> findTarget(TableName name, boolean isInsert, Privilege privilege) {
     editor.checkPrivilege(name.schemaName(), privilege);
+    if (analysis.getExternalTables().findName(name).orElse(null)
+        instanceof ExternalTables.Name external) {
+      return analysis.getExternalTables().findTarget(external);
+    }
     return editor
         .findEntry(name)
         .filter(CatalogEntries::hasTable)

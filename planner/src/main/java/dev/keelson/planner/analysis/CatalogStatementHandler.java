@@ -26,27 +26,48 @@ record CatalogStatementHandler(ScriptAnalysis analysis)
     implements StatementHandler<CatalogStatement> {
   @Override
   public void handleStatement(CatalogStatement statement, WritePlanner writes) {
-    statement.subject().runAction(() -> applyStatement(statement));
+    statement
+        .subject()
+        .runAction(() -> applyStatement(statement, new ExternalStatements(analysis, writes)));
   }
 
-  private void applyStatement(CatalogStatement statement) {
+  private void applyStatement(CatalogStatement statement, ExternalStatements external) {
     if (analysis.getRequest().resumesSameText()
         && (statement instanceof CatalogStatement.ChangeGrants
             || statement instanceof CatalogStatement.Comment
             || statement instanceof CatalogStatement.ColumnComment
-            || statement instanceof CatalogStatement.ImportCatalog)) {
+            || statement instanceof CatalogStatement.ImportCatalog
+            || statement instanceof CatalogStatement.DropCatalog)) {
       // A repetition would undo the changes since the first run, such as a REVOKE.
       return;
     }
     switch (statement) {
-      case CatalogStatement.CreateSchema creation -> createSchema(creation);
-      case CatalogStatement.Drop drop -> dropEntry(drop);
+      case CatalogStatement.CreateCatalog creation -> external.createCatalog(creation);
+      case CatalogStatement.DropCatalog drop -> external.dropCatalog(drop);
+      case CatalogStatement.CreateSchema creation ->
+          findExternalSchema(creation.subject())
+              .ifPresentOrElse(
+                  schema -> external.createSchema(schema, creation), () -> createSchema(creation));
+      case CatalogStatement.Drop drop when drop.kind() == Kind.SCHEMA ->
+          findExternalSchema(drop.subject())
+              .ifPresentOrElse(schema -> external.dropSchema(schema, drop), () -> dropEntry(drop));
+      case CatalogStatement.Drop drop ->
+          analysis
+              .findExternalName(drop.subject().getTableName())
+              .ifPresentOrElse(name -> external.dropTable(name, drop), () -> dropEntry(drop));
       case CatalogStatement.Rename rename -> {
-        if (!hasTakenEffect(rename.subject(), rename.kind())) {
+        if (analysis.findExternalName(rename.subject().getTableName()).orElse(null)
+            instanceof ExternalTables.Name name) {
+          external.renameTable(name, rename);
+        } else if (!hasTakenEffect(rename.subject(), rename.kind())) {
           findEntry(rename.subject(), rename.kind(), rename.ignoresMissing())
               .ifPresent(entry -> renameEntry(entry, rename.newName()));
         }
       }
+      case CatalogStatement.Comment comment
+          when comment.kind() == Kind.SCHEMA && findExternalSchema(comment.subject()).isPresent() ->
+          throw new KeelsonException(
+              ErrorCode.UNSUPPORTED, "COMMENT ON is not supported in an external catalog");
       case CatalogStatement.Comment comment -> {
         CatalogEntry entry = findEntry(comment.subject(), comment.kind(), false).orElseThrow();
         getEditor()
@@ -65,8 +86,19 @@ record CatalogStatementHandler(ScriptAnalysis analysis)
     return analysis.getCatalog().getEditor();
   }
 
+  /**
+   * A schema of the cluster's catalog can have a dot in one quoted name, whether or not it exists.
+   */
+  private Optional<ExternalSchema> findExternalSchema(Token name) {
+    String schemaName = analysis.getScope().qualifySchemaName(name.value());
+    return name.value().equals(TableName.formatAbsoluteName(schemaName))
+            && !getEditor().hasCatalog(TableName.parseCatalogName(schemaName))
+        ? Optional.empty()
+        : analysis.getExternalTables().findSchema(schemaName);
+  }
+
   private void createSchema(CatalogStatement.CreateSchema statement) {
-    TableName name = TableName.ofSchema(statement.subject().value());
+    TableName name = resolveName(statement.subject(), Kind.SCHEMA).orElseThrow();
     if (Declarations.acceptCatalogName(
         getEditor(),
         name,
@@ -126,7 +158,7 @@ record CatalogStatementHandler(ScriptAnalysis analysis)
   private void renameEntry(CatalogEntry entry, Token newName) {
     TableName name =
         (newName.getTableName().isQualified()
-                ? newName.getTableName()
+                ? analysis.getScope().resolveName(newName.getTableName())
                 : new TableName(entry.getSchemaName(), newName.value()))
             .toLowerCase();
     var _ =
@@ -150,6 +182,7 @@ record CatalogStatementHandler(ScriptAnalysis analysis)
   }
 
   private void commentOnColumn(CatalogStatement.ColumnComment statement) {
+    var _ = analysis.findCatalogName(statement.subject()).flatMap(getEditor()::findEntryToChange);
     CatalogEntry entry = analysis.getCatalogEntry(statement.subject());
     List<String> names =
         Lists.transform(analysis.describeEntry(entry).getColumnsList(), FieldDescriptor::getName);
@@ -165,7 +198,7 @@ record CatalogStatementHandler(ScriptAnalysis analysis)
 
   private Optional<TableName> resolveName(Token name, Kind kind) {
     return kind == Kind.SCHEMA
-        ? Optional.of(TableName.ofSchema(name.value()))
+        ? Optional.of(TableName.ofSchema(analysis.getScope().qualifySchemaName(name.value())))
         : analysis.findCatalogName(name);
   }
 

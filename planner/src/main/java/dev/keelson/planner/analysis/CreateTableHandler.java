@@ -19,6 +19,19 @@ record CreateTableHandler(ScriptAnalysis analysis)
     Optional<TableName> catalogName =
         Declarations.findCatalogName(
             analysis.getScope(), declaration.subject(), declaration.isTemporary());
+    if (declaration
+            .subject()
+            .reportErrors(() -> catalogName.flatMap(analysis.getExternalTables()::findName))
+            .orElse(null)
+        instanceof ExternalTables.Name external) {
+      declaration
+          .subject()
+          .runAction(
+              () ->
+                  new ExternalStatements(analysis, writes).createEmptyTable(external, declaration));
+      return;
+    }
+    Declarations.rejectTransforms(declaration);
     Statement.CreateTable statement =
         DeclaredColumns.resolveTypes(
             declaration,

@@ -46,7 +46,7 @@ final class Declarations {
   static boolean acceptCatalogName(
       CatalogEditor editor, TableName name, CatalogEntry.Kind kind, ConflictPolicy policy) {
     CatalogEntry existing = editor.findEntryToChange(name).orElse(null);
-    if (kind != CatalogEntry.Kind.SCHEMA) {
+    if (!CatalogEntries.isContainer(kind)) {
       editor.requireSchema(name.schemaName());
     }
     if (existing == null || policy == ConflictPolicy.IGNORE) {
@@ -58,6 +58,20 @@ final class Declarations {
           "The %s already exists".formatted(CatalogEntries.describeEntry(existing)));
     }
     return true;
+  }
+
+  /**
+   * Throws unless {@code declaration}, which is of no external catalog, is partitioned only by
+   * columns.
+   */
+  static void rejectTransforms(Statement.CreateTable declaration) {
+    if (declaration.table().getPartitionTransformsCount() > 0) {
+      throw declaration
+          .subject()
+          .createError(
+              ErrorCode.UNSUPPORTED,
+              "Only a table of an Iceberg catalog can be partitioned by a transform; expected column names in PARTITIONED BY");
+    }
   }
 
   /** Returns a table that exists only in the script, with absolute paths. */

@@ -2,6 +2,7 @@ package dev.keelson.planner.analysis;
 
 import dev.keelson.planner.access.Users;
 import dev.keelson.planner.catalog.CatalogEditor;
+import dev.keelson.planner.catalog.CatalogEntries;
 import dev.keelson.planner.catalog.TableName;
 import dev.keelson.planner.script.CatalogStatement;
 import dev.keelson.planner.script.MetadataQuery;
@@ -28,9 +29,17 @@ record GrantHandler(ScriptAnalysis analysis) {
     CatalogEditor editor = analysis.getCatalog().getEditor();
     UserIdentity user = analysis.getRequest().session().user();
     Users.checkUnrestricted(user, "grant or revoke privileges");
-    TableName name = TableName.ofSchema(statement.subject().value());
-    editor.requireSchema(name.schemaName());
-    CatalogEntry schema = editor.findEntryToChange(name).orElseThrow();
+    TableName name =
+        TableName.ofSchema(analysis.getScope().qualifySchemaName(statement.subject().value()));
+    // Another engine can drop the schema of an external catalog, whose grants then remain.
+    if (editor.findEntry(name).isEmpty()) {
+      analysis.requireSchema(name.schemaName());
+    }
+    CatalogEntry schema =
+        editor
+            .findEntryToChange(name)
+            .orElseGet(
+                () -> CatalogEntries.createEntry(name, CatalogEntry.Kind.EXTERNAL_SCHEMA).build());
     Set<Grant> grants = new TreeSet<>(GRANT_ORDER);
     grants.addAll(schema.getGrantsList());
     statement.grants().forEach(statement.isRevocation() ? grants::remove : grants::add);
@@ -40,8 +49,9 @@ record GrantHandler(ScriptAnalysis analysis) {
   View listGrants(MetadataQuery.ShowGrants statement) {
     CatalogEditor editor = analysis.getCatalog().getEditor();
     UserIdentity user = analysis.getRequest().session().user();
-    Optional<String> schemaName = statement.schema().map(Token::value);
-    schemaName.ifPresent(editor::requireSchema);
+    Optional<String> schemaName =
+        statement.schema().map(Token::value).map(analysis.getScope()::qualifySchemaName);
+    schemaName.ifPresent(analysis::requireSchema);
     List<List<String>> rows = new ArrayList<>();
     for (CatalogEntry entry : editor.getCurrentSnapshot().listEntries()) {
       for (Grant grant : entry.getGrantsList()) {

@@ -39,17 +39,36 @@ record MetadataQueryHandler(ScriptAnalysis analysis, QueryAnalyzer queries)
     QueryBuilder query =
         new QueryBuilder(statement.subject()).addSyntax("SELECT name FROM (SELECT");
     return switch (statement) {
-      case MetadataQuery.ShowCatalogs show ->
-          listNames(query.addString(TableName.CATALOG_NAME), show.pattern(), "Catalog");
-      case MetadataQuery.ShowSchemas show ->
-          listNames(
-              query.addSyntax("schema_name FROM information_schema.schemata"),
-              show.pattern(),
-              "Schema");
+      case MetadataQuery.ShowCatalogs show -> {
+        List<String> names = analysis.getCatalog().getEditor().listVisibleCatalogNames();
+        query.addString(names.getFirst());
+        names.stream().skip(1).forEach(name -> query.addSyntax("UNION ALL SELECT").addString(name));
+        yield listNames(query, show.pattern(), "Catalog");
+      }
+      case MetadataQuery.ShowSchemas show -> {
+        String catalogName =
+            show.catalog().map(Token::value).orElseGet(analysis.getScope()::getCatalogName);
+        if (!catalogName.equals(TableName.CATALOG_NAME)
+            && !analysis.getCatalog().getEditor().hasCatalog(catalogName)) {
+          throw ExternalTables.createCatalogError(catalogName);
+        }
+        yield listNames(
+            query
+                .addSyntax("schema_name FROM")
+                .addIdentifier(catalogName)
+                .addSyntax(".information_schema.schemata"),
+            show.pattern(),
+            "Schema");
+      }
       case MetadataQuery.ShowTables show -> {
+        String schemaName = getSchemaName(show);
+        String catalogName = TableName.parseCatalogName(schemaName);
+        boolean isExternal = analysis.getCatalog().getEditor().hasCatalog(catalogName);
         query
-            .addSyntax("table_name FROM information_schema.tables WHERE table_schema =")
-            .addString(getSchemaName(show));
+            .addSyntax("table_name FROM")
+            .addIdentifier(isExternal ? catalogName : TableName.CATALOG_NAME)
+            .addSyntax(".information_schema.tables WHERE table_schema =")
+            .addString(isExternal ? schemaName.substring(catalogName.length() + 1) : schemaName);
         yield show.showsOnlyViews()
             ? listNames(query.addSyntax("AND table_type = 'VIEW'"), show.pattern(), "View")
             : listNames(query, show.pattern(), "Table");
@@ -118,16 +137,36 @@ record MetadataQueryHandler(ScriptAnalysis analysis, QueryAnalyzer queries)
   }
 
   private String getSchemaName(MetadataQuery.ShowTables statement) {
-    String name = statement.schema().map(Token::value).orElse(analysis.getScope().getSchemaName());
+    String name =
+        statement
+            .schema()
+            .map(Token::value)
+            .map(analysis.getScope()::qualifySchemaName)
+            .or(analysis.getScope()::findSchemaName)
+            .orElse("");
     if (name.isEmpty()) {
       throw new KeelsonException(
           ErrorCode.INVALID_SQL, "No schema is in use; add FROM schema, or run USE schema first");
     }
-    analysis.getCatalog().getEditor().requireSchema(name);
+    analysis.requireSchema(name);
     return name;
   }
 
+  private TableDefinition describeExternalTable(ExternalTables.Name name, Token subject) {
+    return analysis
+        .getExternalTables()
+        .findTable(name)
+        .filter(Table::isNew)
+        .map(table -> table.getSinkDefinition().toBuilder().clearOptions().build())
+        .or(() -> name.schema().catalog().describeTable(name.schema().name(), name.simpleName()))
+        .orElseThrow(() -> ScriptAnalysis.createNotFoundError(subject));
+  }
+
   private TableDefinition describeRelation(Token name) {
+    if (analysis.findExternalName(name.getTableName()).orElse(null)
+        instanceof ExternalTables.Name external) {
+      return describeExternalTable(external, name);
+    }
     ScriptScope scope = analysis.getScope();
     Optional<CatalogEntry> entry =
         scope
@@ -149,6 +188,16 @@ record MetadataQueryHandler(ScriptAnalysis analysis, QueryAnalyzer queries)
   }
 
   private View formatDefinition(MetadataQuery.ShowCreate statement) {
+    if (statement.kind() == CatalogEntry.Kind.TABLE
+        && analysis.findExternalName(statement.subject().getTableName()).orElse(null)
+            instanceof ExternalTables.Name external) {
+      TableDefinition table = describeExternalTable(external, statement.subject());
+      return View.createText(
+          List.of("Create Table"),
+          List.of(
+              List.of(
+                  DdlText.formatTable(external.getTableName().listWrittenParts(), table, table))));
+    }
     CatalogEntry entry = analysis.getCatalogEntry(statement.subject());
     CatalogEntries.requireKind(entry, statement.kind());
     TableName name = TableName.ofEntry(entry);
@@ -161,7 +210,9 @@ record MetadataQueryHandler(ScriptAnalysis analysis, QueryAnalyzer queries)
         definition.hasView()
             ? formatView(entry, definition)
             : DdlText.formatTable(
-                name, analysis.describeEntry(entry), analysis.getCatalog().describeOptions(entry));
+                name.listParts(),
+                analysis.describeEntry(entry),
+                analysis.getCatalog().describeOptions(entry));
     if (Warehouse.isManaged(entry)) {
       // Another engine that is given the location must find a table there.
       var _ = analysis.getCatalog().findRelation(name);

@@ -43,6 +43,7 @@ public final class ScriptAnalysis {
   private final ConnectorRegistry connectors;
   private final SchemaPrefetcher prefetcher;
   private final CatalogRelations catalog;
+  private final ExternalTables externalTables;
   private final TableDescriber describer;
   private final InformationScans informationScans;
   private final ScriptScope scope;
@@ -69,12 +70,12 @@ public final class ScriptAnalysis {
     Warehouse warehouse =
         request.catalog().warehouse().orElseGet(() -> new Warehouse(context.storageUri()));
     this.describer = new TableDescriber(connectors, warehouse, request.catalog().cipher());
-    this.informationScans =
-        new InformationScans(context, describer, scans, () -> getScope().getDialect());
+    this.informationScans = new InformationScans(context, scans, () -> getScope().getDialect());
     this.catalog =
         new CatalogRelations(
             this, new CatalogEditor(request.catalog(), request.session().user()), warehouse);
-    scope.setCatalogResolver(catalog::findRelation);
+    this.externalTables = new ExternalTables(this, catalog.getEditor());
+    scope.setCatalogResolver(catalog::findRelation, catalog.getEditor()::hasCatalog);
   }
 
   ConnectorContext getContext() {
@@ -83,6 +84,14 @@ public final class ScriptAnalysis {
 
   SchemaPrefetcher getPrefetcher() {
     return prefetcher;
+  }
+
+  ExternalTables getExternalTables() {
+    return externalTables;
+  }
+
+  TableDescriber getDescriber() {
+    return describer;
   }
 
   CatalogRelations getCatalog() {
@@ -116,9 +125,25 @@ public final class ScriptAnalysis {
     position = subject;
   }
 
-  void useSchema(String schemaName) {
-    catalog.getEditor().requireSchema(schemaName);
+  void useSchema(String writtenName) {
+    String schemaName = scope.qualifySchemaName(writtenName);
+    requireSchema(schemaName);
     scope.setSchemaName(schemaName);
+  }
+
+  /** Throws unless the schema exists, in any catalog. */
+  void requireSchema(String schemaName) {
+    externalTables
+        .findSchema(schemaName)
+        .ifPresentOrElse(
+            ExternalSchema::requireExistence, () -> catalog.getEditor().requireSchema(schemaName));
+  }
+
+  /** Returns what {@code name} refers to, if that is in another catalog. */
+  Optional<ExternalTables.Name> findExternalName(TableName name) {
+    return scope.isLocal(name)
+        ? Optional.empty()
+        : scope.qualifyName(name).flatMap(externalTables::findName);
   }
 
   public ScriptRequest getRequest() {

@@ -83,11 +83,15 @@ public final class ScriptAnalyzer implements AutoCloseable {
     CommonOptions.SCHEMA
         .getValue(analysis.getOptions().getValues())
         .ifPresent(
-            name -> analysis.getScope().setSchemaName(TableName.ofSchema(name).schemaName()));
+            name ->
+                analysis
+                    .getScope()
+                    .setSchemaName(TableName.resolveSchemaName(name, TableName.CATALOG_NAME)));
     statements.stream()
         .filter(isOption.negate())
         .forEach(statement -> dispatchStatement(statement, analysis.getWrites()));
     analysis.getCatalog().emptyReplacedTables(analysis.getWrites());
+    analysis.getExternalTables().createEmptyTables(analysis.getWrites());
     analysis.findDeadLetterTable().ifPresent(Table::markUsed);
     analysis.getTables().forEach(Table::validateIfUnused);
     return analysis;

@@ -66,6 +66,7 @@ public final class Table implements Relation {
   private boolean isWritten;
   private boolean isNew;
   private boolean usesStoredLayout;
+  private Optional<SinkDefinition.Mode> pendingCreation = Optional.empty();
 
   /** Creates a table that records the source of each of its scans in {@code scans}. */
   Table(
@@ -250,6 +251,14 @@ public final class Table implements Relation {
     return Connectors.getPath(definition);
   }
 
+  /** Returns a definition with only the declared name and options. */
+  TableDefinition getLocation() {
+    return TableDefinition.newBuilder()
+        .setName(definition.getName())
+        .putAllOptions(definition.getOptionsMap())
+        .build();
+  }
+
   boolean isRead() {
     return isRead;
   }
@@ -270,6 +279,16 @@ public final class Table implements Relation {
    */
   void markNew() {
     isNew = true;
+  }
+
+  /** Makes the first INSERT create or replace the stored table by {@code mode}. */
+  void deferCreation(SinkDefinition.Mode mode) {
+    pendingCreation = Optional.of(mode);
+  }
+
+  /** Returns the mode of {@link #deferCreation}, unless an INSERT has taken it. */
+  Optional<SinkDefinition.Mode> findPendingCreation() {
+    return pendingCreation.filter(_ -> !isWritten);
   }
 
   boolean isNew() {
@@ -294,7 +313,8 @@ public final class Table implements Relation {
     if (isReplaced && !isWritten) {
       return SinkDefinition.Mode.REPLACE;
     }
-    return isOverwrite ? SinkDefinition.Mode.OVERWRITE : SinkDefinition.Mode.APPEND;
+    return findPendingCreation()
+        .orElse(isOverwrite ? SinkDefinition.Mode.OVERWRITE : SinkDefinition.Mode.APPEND);
   }
 
   private TableSource getSource() {
@@ -443,11 +463,8 @@ public final class Table implements Relation {
               .formatted(name.value()));
     }
     isUsed = true;
-    TableDefinition.Builder bare =
-        TableDefinition.newBuilder()
-            .setName(definition.getName())
-            .putAllOptions(definition.getOptionsMap());
-    return new Table(name, editor.apply(bare).build(), false, connectors, scans);
+    return new Table(
+        name, editor.apply(getLocation().toBuilder()).build(), false, connectors, scans);
   }
 
   long resolveVersionNumber(TableVersion version) {
@@ -498,9 +515,7 @@ public final class Table implements Relation {
    */
   TableDefinition getStoredDefinition() {
     TableSource.Correctable stored = (TableSource.Correctable) getStoredSource();
-    return TableDefinition.newBuilder()
-        .setName(definition.getName())
-        .putAllOptions(definition.getOptionsMap())
+    return getLocation().toBuilder()
         .addAllColumns(TypeCodec.encodeFields(name.reportErrors(stored::getStoredColumns)))
         .addAllPartitionColumns(stored.getPartitionColumnNames())
         .addAllPrimaryKey(stored.getKeyColumnNames())

@@ -52,6 +52,16 @@ record TableStatementHandler(HandlerContext context) {
     if (analysis.getScope().isLocal(name.getTableName())) {
       return;
     }
+    if (analysis.findExternalName(name.getTableName()).orElse(null)
+        instanceof ExternalTables.Name external) {
+      name.runAction(
+          () ->
+              analysis
+                  .getCatalog()
+                  .getEditor()
+                  .checkPrivilege(external.getTableName().schemaName(), Privilege.DDL));
+      return;
+    }
     CatalogEntry entry = analysis.getCatalogEntry(name);
     analysis.getCatalog().addPendingCommand(entry, command);
     if (TableCommands.getGroup(command) == TableCommands.Group.ALTER) {

@@ -3,6 +3,7 @@ package dev.keelson.planner.binder;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.planner.SqlException;
+import dev.keelson.planner.catalog.TableName;
 import dev.keelson.planner.dialect.QueryScope;
 import dev.keelson.planner.relational.RexNodes;
 import java.util.Set;
@@ -53,7 +54,15 @@ record DialectScope(Scope scope) implements QueryScope {
 
   @Override
   public String getSchemaName() {
-    return scope.context().environment().getSchemaName();
+    String name = scope.context().environment().getSchemaName();
+    return getCatalogName().equals(TableName.CATALOG_NAME)
+        ? name
+        : name.substring(getCatalogName().length() + 1);
+  }
+
+  @Override
+  public String getCatalogName() {
+    return scope.context().environment().getCatalogName();
   }
 
   @Override

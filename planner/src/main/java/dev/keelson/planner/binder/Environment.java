@@ -37,6 +37,12 @@ public interface Environment {
   /** Returns the schema of unqualified names, or the empty string. */
   String getSchemaName();
 
+  /**
+   * Returns the catalog of names with two parts. Any other than the cluster's prefixes {@link
+   * #getSchemaName}.
+   */
+  String getCatalogName();
+
   /** Returns whether the script defines a scalar Java function called {@code name}. */
   boolean hasScalarFunction(String name);
 

@@ -1,5 +1,6 @@
 package dev.keelson.planner.binder;
 
+import com.google.common.base.Splitter;
 import dev.keelson.planner.catalog.TableName;
 import dev.keelson.planner.logical.Nodes;
 import dev.keelson.planner.relational.RexNodes;
@@ -28,11 +29,22 @@ record Namespace(List<Column> columns, List<Table> tables, int fieldCount) {
   record Table(SqlIdentifier name, List<Column> columns) {
     /** Returns whether the table's name ends with the parts of {@code qualifier}. */
     boolean matchesQualifier(List<String> qualifier) {
-      int offset = name.names.size() - qualifier.size();
+      // The schema name of another catalog's table starts with that catalog.
+      return endsWith(name.names, qualifier)
+          || (name.names.size() == 3
+              && name.names.get(1).contains(".")
+              && endsWith(
+                  Nodes.concatenate(
+                      Splitter.on('.').splitToList(name.names.get(1)),
+                      List.of(name.names.getLast())),
+                  qualifier));
+    }
+
+    private static boolean endsWith(List<String> names, List<String> qualifier) {
+      int offset = names.size() - qualifier.size();
       return offset >= 0
           && IntStream.range(0, qualifier.size())
-              .allMatch(
-                  index -> name.names.get(offset + index).equalsIgnoreCase(qualifier.get(index)));
+              .allMatch(index -> names.get(offset + index).equalsIgnoreCase(qualifier.get(index)));
     }
   }
 

@@ -20,6 +20,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -67,8 +69,47 @@ public final class CatalogEditor {
             privilege, transaction.getRequiredPrivilegesOrDefault(schemaName, privilege)));
   }
 
-  private static boolean isBuiltIn(TableName name) {
-    return name.schemaName().equals(INFORMATION_SCHEMA) || name.isSystem();
+  private boolean isBuiltIn(TableName name) {
+    return isInformationSchema(name.schemaName()) || name.isSystem();
+  }
+
+  public boolean isInformationSchema(String schemaName) {
+    String catalogName = TableName.parseCatalogName(schemaName);
+    return schemaName.equals(INFORMATION_SCHEMA)
+        || schemaName.equals(TableName.SYSTEM_INFORMATION_SCHEMA)
+        || (schemaName.equals(catalogName + "." + INFORMATION_SCHEMA) && hasCatalog(catalogName));
+  }
+
+  /**
+   * Returns the entry that CREATE CATALOG has added. Every user's statements may use its options.
+   */
+  public Optional<CatalogEntry> findCatalog(String catalogName) {
+    return catalogName.equals(TableName.CATALOG_NAME)
+        ? Optional.empty()
+        : findEntryIgnoringGrants(TableName.ofCatalog(catalogName))
+            .filter(entry -> entry.getKind() == Kind.CATALOG);
+  }
+
+  public boolean hasCatalog(String catalogName) {
+    return findCatalog(catalogName).isPresent();
+  }
+
+  /** Returns the cluster's own catalog, and the others in which the user may read a schema. */
+  public List<String> listVisibleCatalogNames() {
+    Set<String> names = new TreeSet<>(Set.of(TableName.CATALOG_NAME));
+    getVisibleSnapshot().listEntries().stream()
+        .filter(entry -> entry.getKind() == Kind.CATALOG || entry.getKind() == Kind.EXTERNAL_SCHEMA)
+        .forEach(entry -> names.add(TableName.parseCatalogName(entry.getSchemaName())));
+    return List.copyOf(names);
+  }
+
+  /**
+   * Returns a test of whether the user may read a schema of another catalog, given {@link
+   * #getVisibleSnapshot}.
+   */
+  public Predicate<String> createVisibilityFilter(CatalogSnapshot visible) {
+    return schemaName ->
+        !Users.isRestricted(user) || visible.findEntry(TableName.ofSchema(schemaName)).isPresent();
   }
 
   /** The job is planned again if the entry changes before its submission. */
@@ -91,6 +132,12 @@ public final class CatalogEditor {
       throw new KeelsonException(
           ErrorCode.INVALID_SQL, "The schema %s is read-only".formatted(name.schemaName()));
     }
+    if (!name.simpleName().isEmpty() && hasCatalog(TableName.parseCatalogName(name.schemaName()))) {
+      throw new KeelsonException(
+          ErrorCode.UNSUPPORTED,
+          "%s is in the external catalog %s, which supports neither views nor COMMENT ON, nor a RENAME from another catalog"
+              .formatted(name, TableName.parseCatalogName(name.schemaName())));
+    }
     for (String part : name.listParts()) {
       // The log would store another name in place of an unpaired surrogate.
       if (part.length() > MAX_NAME_LENGTH || !UTF_8.newEncoder().canEncode(part)) {
@@ -106,6 +153,11 @@ public final class CatalogEditor {
     }
     transaction.setHasDdl(true);
     return findEntry(name);
+  }
+
+  /** Records that the script changes another catalog. */
+  public void markExternalDdl() {
+    transaction.setHasDdl(true);
   }
 
   /** Makes the load keys in {@code clusterDirectoryUri} apply to this cluster too. */
@@ -125,8 +177,10 @@ public final class CatalogEditor {
   }
 
   public void requireSchema(String schemaName) {
-    if (!schemaName.equals(INFORMATION_SCHEMA)
-        && findEntry(TableName.ofSchema(schemaName)).isEmpty()) {
+    if (!isInformationSchema(schemaName)
+        && findEntry(TableName.ofSchema(schemaName))
+            .filter(entry -> entry.getKind() == Kind.SCHEMA)
+            .isEmpty()) {
       throw new KeelsonException(
           ErrorCode.INVALID_SQL, "Schema '%s' not found".formatted(schemaName));
     }
@@ -221,7 +275,7 @@ public final class CatalogEditor {
         current.listEntries().stream()
             .filter(
                 entry ->
-                    entry.getKind() == Kind.SCHEMA
+                    (entry.getKind() == Kind.SCHEMA || entry.getKind() == Kind.EXTERNAL_SCHEMA)
                         && Users.listMissingPrivileges(
                                 user, entry.getGrantsList(), Privilege.SELECT)
                             .isEmpty())

@@ -32,6 +32,13 @@ public final class CatalogEntries {
     return formatKind(entry.getKind()) + " " + TableName.ofEntry(entry);
   }
 
+  /** Returns whether the entries of {@code kind} have no table name. */
+  public static boolean isContainer(CatalogEntry.Kind kind) {
+    return kind == CatalogEntry.Kind.SCHEMA
+        || kind == CatalogEntry.Kind.CATALOG
+        || kind == CatalogEntry.Kind.EXTERNAL_SCHEMA;
+  }
+
   public static boolean hasTable(CatalogEntry entry) {
     return entry.getKind() == CatalogEntry.Kind.TABLE
         || entry.getKind() == CatalogEntry.Kind.MATERIALIZED_VIEW;

@@ -1,5 +1,6 @@
 package dev.keelson.planner.catalog;
 
+import com.google.common.primitives.Longs;
 import dev.keelson.columnar.ColumnValues;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
@@ -12,10 +13,10 @@ public final class TableVersions {
   private TableVersions() {}
 
   public static TableVersion parseNumber(String text) {
-    if (!text.matches("\\d{1,18}")) {
+    if (!text.matches("\\d+") || Longs.tryParse(text) == null) {
       throw new KeelsonException(
           ErrorCode.INVALID_SQL,
-          "The version is '%s'; expected an integer of up to 18 digits".formatted(text));
+          "The version is '%s'; expected an integer from 0 to 2^63 - 1".formatted(text));
     }
     return TableVersion.newBuilder().setNumber(Long.parseLong(text)).build();
   }

@@ -115,6 +115,7 @@ record Primitives(TrinoBinder binder, Frame frame, Frame.Expansion expansion, Tr
               TrinoType.VARCHAR,
               widenIntegers(values));
       case "session_zone" -> Calls.createString(casts.sessionZone());
+      case "catalog" -> Calls.createString(binder.scope().getCatalogName());
       case "schema" ->
           binder.scope().getSchemaName().isEmpty()
               ? Calls.createNull(TrinoType.VARCHAR)

@@ -32,5 +32,7 @@ public interface QueryScope {
   /** Returns the schema of unqualified names, or the empty string. */
   String getSchemaName();
 
+  String getCatalogName();
+
   RuntimeException createError(SqlParserPos position, KeelsonException cause);
 }

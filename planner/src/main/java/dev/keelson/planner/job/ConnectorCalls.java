@@ -6,6 +6,7 @@ import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.spi.ConnectorContext;
 import dev.keelson.spi.ConnectorRegistry;
+import dev.keelson.spi.ExternalCatalog;
 import dev.keelson.spi.Split;
 import dev.keelson.spi.StoredTable;
 import dev.keelson.spi.TableSink;
@@ -86,7 +87,9 @@ final class ConnectorCalls {
    * Returns the value by which {@code result} is compared, and adds a table to {@code receivers}.
    */
   private static @Nullable Object registerResult(@Nullable Object result, List<Object> receivers) {
-    if (result instanceof TableSource || result instanceof StoredTable) {
+    if (result instanceof TableSource
+        || result instanceof StoredTable
+        || result instanceof ExternalCatalog) {
       receivers.add(result);
       return result.getClass();
     }
@@ -127,6 +130,11 @@ final class ConnectorCalls {
     }
 
     @Override
+    public ExternalCatalog openCatalog(TableDefinition catalog) {
+      return (ExternalCatalog) createProxy(callRegistry(registry -> registry.openCatalog(catalog)));
+    }
+
+    @Override
     public TableSink createSink(SinkDefinition sink) {
       return callRegistry(registry -> registry.createSink(sink));
     }
@@ -161,7 +169,8 @@ final class ConnectorCalls {
           recordCall(0, registry -> invocation.apply((ConnectorRegistry) registry)));
     }
 
-    private <T> @Nullable T recordCall(
+    /** The information schema describes tables concurrently. */
+    private synchronized <T> @Nullable T recordCall(
         int receiverIndex, Function<Object, @Nullable T> invocation) {
       try {
         T result = invocation.apply(receivers.get(receiverIndex));

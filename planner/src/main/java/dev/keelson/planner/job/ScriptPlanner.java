@@ -16,10 +16,13 @@ import dev.keelson.protocol.plan.CatalogEntry;
 import dev.keelson.protocol.plan.CatalogTransaction;
 import dev.keelson.protocol.plan.ComputedResults;
 import dev.keelson.protocol.plan.JobPlan;
+import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.protocol.plan.ViewInput;
 import dev.keelson.protocol.plan.ViewJob;
 import dev.keelson.spi.ConnectorContext;
 import dev.keelson.spi.ConnectorRegistry;
+import dev.keelson.spi.Connectors;
+import dev.keelson.spi.TableCapability;
 import java.util.List;
 import java.util.Map;
 
@@ -123,6 +126,14 @@ public final class ScriptPlanner {
           ErrorCode.UNSUPPORTED,
           "A stream job cannot remove rows of table %s, alter it or maintain it; do that in a script whose tables are all bounded"
               .formatted(table.value()));
+    }
+    for (SinkDefinition sink : writes.getSinks()) {
+      if (isStream && Connectors.hasCapability(sink.getTable(), TableCapability.HAS_CATALOG)) {
+        throw new KeelsonException(
+            ErrorCode.UNSUPPORTED,
+            "A stream job cannot yet change %s, which is in an external catalog"
+                .formatted(sink.getTable().getName()));
+      }
     }
     writes.applyRequiredConditions();
     writes.applyPrimaryKeys(analysis.getScans());

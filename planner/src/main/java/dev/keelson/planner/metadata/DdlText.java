@@ -1,11 +1,14 @@
 package dev.keelson.planner.metadata;
 
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
 import com.google.common.collect.Lists;
 import dev.keelson.columnar.DataType;
 import dev.keelson.planner.catalog.TableName;
 import dev.keelson.protocol.plan.CatalogDefinition;
 import dev.keelson.protocol.plan.CatalogEntry;
 import dev.keelson.protocol.plan.FieldDescriptor;
+import dev.keelson.protocol.plan.PartitionTransform;
 import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.protocol.plan.ViewDefinition;
 import dev.keelson.spi.Connectors;
@@ -48,7 +51,7 @@ public final class DdlText {
 
   /** Hides the values of the options of {@code declaration} that may hold secrets. */
   public static String formatTable(
-      TableName name, TableDefinition description, TableDefinition declaration) {
+      List<String> nameParts, TableDefinition description, TableDefinition declaration) {
     List<String> elements = new ArrayList<>();
     for (ColumnDescription column : ColumnDescription.listColumns(description)) {
       elements.add(
@@ -80,13 +83,28 @@ public final class DdlText {
     }
     StringBuilder text =
         new StringBuilder("CREATE TABLE ")
-            .append(formatName(name))
+            .append(String.join(".", Lists.transform(nameParts, DdlText::quoteName)))
             .append(formatLines(elements))
             .append(formatComment("\n", description.getComment()));
-    if (description.getPartitionColumnsCount() > 0) {
+    if (description.getPartitionTransformsCount() > 0) {
+      text.append("\nPARTITIONED BY ")
+          .append(
+              formatList(
+                  Lists.transform(
+                      description.getPartitionTransformsList(), DdlText::formatTransform)));
+    } else if (description.getPartitionColumnsCount() > 0) {
       text.append("\nPARTITIONED BY ").append(formatNames(description.getPartitionColumnsList()));
     }
     return text.append(formatOptions(declaration)).toString();
+  }
+
+  private static String formatTransform(PartitionTransform field) {
+    List<String> parts =
+        Splitter.on(CharMatcher.anyOf("[]")).omitEmptyStrings().splitToList(field.getTransform());
+    String column = quoteName(field.getColumn());
+    return parts.getFirst().equals("identity")
+        ? column
+        : parts.getFirst() + "(" + (parts.size() > 1 ? parts.getLast() + ", " : "") + column + ")";
   }
 
   private static String formatOptions(TableDefinition declaration) {

@@ -1,6 +1,6 @@
 package dev.keelson.planner.metadata;
 
-import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import dev.keelson.columnar.Cancellation;
 import dev.keelson.columnar.ColumnValues;
 import dev.keelson.columnar.DataType;
@@ -8,19 +8,17 @@ import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.execution.expression.ExpressionCompiler;
-import dev.keelson.execution.expression.Filter;
 import dev.keelson.formats.io.ParallelRequests;
-import dev.keelson.planner.catalog.CatalogSnapshot;
-import dev.keelson.planner.catalog.TableName;
+import dev.keelson.planner.catalog.CatalogEditor;
 import dev.keelson.planner.logical.Expressions;
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.LogicalPlan;
 import dev.keelson.planner.logical.Nodes;
 import dev.keelson.planner.logical.Predicates;
+import dev.keelson.planner.metadata.CatalogListing.Item;
 import dev.keelson.planner.scan.SplitListing;
 import dev.keelson.planner.scan.TableScans;
 import dev.keelson.planner.sql.Relation;
-import dev.keelson.protocol.plan.CatalogEntry;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.spi.ConnectorContext;
@@ -29,9 +27,14 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,28 +47,27 @@ public final class InformationScans {
 
   private static final int ENTRIES_PER_CHUNK = 1024;
 
-  private record Target(InformationTable table, CatalogSnapshot snapshot, SqlDialect dialect) {}
+  private record Target(
+      InformationTable table, List<CatalogListing> catalogs, SqlDialect dialect) {}
 
   private final ConnectorContext context;
-  private final TableDescriber describer;
+
   private final TableScans scans;
   private final Supplier<SqlDialect> dialect;
   private final List<Target> targets = new ArrayList<>();
-  private final SortedMap<TableName, String> failuresByName = new ConcurrentSkipListMap<>();
+  private final SortedMap<String, String> failuresByName = new ConcurrentSkipListMap<>();
 
   /** {@code dialect} gives that of the query that is being compiled. */
   public InformationScans(
-      ConnectorContext context,
-      TableDescriber describer,
-      TableScans scans,
-      Supplier<SqlDialect> dialect) {
+      ConnectorContext context, TableScans scans, Supplier<SqlDialect> dialect) {
+
     this.dialect = dialect;
     this.context = context;
-    this.describer = describer;
+
     this.scans = scans;
   }
 
-  public Relation createRelation(InformationTable table, CatalogSnapshot snapshot) {
+  public Relation createRelation(InformationTable table, List<CatalogListing> catalogs) {
     return new Relation() {
       @Override
       public List<Field> getColumns() {
@@ -78,7 +80,7 @@ public final class InformationScans {
             table.getDefinition().toBuilder()
                 .putOptions(INDEX_OPTION, Integer.toString(targets.size()))
                 .build();
-        targets.add(new Target(table, snapshot, dialect.get()));
+        targets.add(new Target(table, catalogs, dialect.get()));
         return Nodes.createScan(definition).setName(definition.getName());
       }
     };
@@ -106,7 +108,7 @@ public final class InformationScans {
     return failuresByName.isEmpty()
         ? List.of()
         : List.of(
-            "The information schema omits %d tables or views that cannot be described, such as %s: %s"
+            "The information schema omits %d tables, views or catalogs that cannot be described, such as %s: %s"
                 .formatted(
                     failuresByName.size(),
                     failuresByName.firstKey(),
@@ -114,59 +116,122 @@ public final class InformationScans {
   }
 
   private void resolveScan(LogicalNode scan, Target target, List<Expression> conditions) {
-    InformationTable table = target.table();
-    Filter nameFilter =
-        new ExpressionCompiler(InformationScans.class.getClassLoader())
-            .compileFilter(
-                Predicates.tolerateFailure(
-                    Expressions.combineConjuncts(
-                        conditions.stream()
-                            .filter(
-                                condition ->
-                                    Expressions.findColumns(condition).length()
-                                        <= table.getNameColumnCount())
-                            .toList())));
-    Iterable<CatalogEntry> entries =
-        Iterables.filter(
-            target.snapshot().applyChanges(InformationTable.listOwnEntries()).listEntries(),
-            table::includesEntry);
     try (ScanRows rows = new ScanRows(scan, context, scans)) {
-      for (List<CatalogEntry> chunk : Iterables.partition(entries, ENTRIES_PER_CHUNK)) {
-        Cancellation.checkInterrupt();
-        ParallelRequests.mapInParallel(
-                selectEntries(table, chunk, nameFilter), entry -> listRows(target, entry))
-            .forEach(rows::addRows);
+      for (CatalogListing catalog :
+          selectItems(List.of(), target.catalogs(), CatalogListing::getCatalogName, conditions)) {
+        try {
+          addCatalogRows(target, catalog, conditions, rows);
+        } catch (KeelsonException e) {
+          // The outage of one external catalog must not hide the others from a client that lists
+          // all.
+          if (target.catalogs().size() == 1
+              || catalog instanceof ClusterListing
+              || !(isPermanent(e) || e.getErrorCode() == ErrorCode.SERVICE_UNAVAILABLE)) {
+            throw e;
+          }
+          failuresByName.put(catalog.getCatalogName(), String.valueOf(e.getMessage()));
+        }
       }
       rows.replaceScan();
     }
   }
 
-  private static List<CatalogEntry> selectEntries(
-      InformationTable table, List<CatalogEntry> entries, Filter nameFilter) {
-    int[] indexes = new int[entries.size()];
+  private void addCatalogRows(
+      Target target, CatalogListing catalog, List<Expression> conditions, ScanRows rows) {
+    Map<String, Item> schemasByName = new TreeMap<>();
+    catalog
+        .listSchemas(findSchemaLiterals(conditions))
+        .forEach(schema -> schemasByName.put(schema.name(), schema));
+    schemasByName.put(
+        CatalogEditor.INFORMATION_SCHEMA, Item.createSchema(CatalogEditor.INFORMATION_SCHEMA));
+    for (Item schema :
+        selectItems(
+            List.of(catalog.getCatalogName()),
+            List.copyOf(schemasByName.values()),
+            Item::name,
+            conditions)) {
+      List<String> names = List.of(catalog.getCatalogName(), schema.name());
+      if (target.table() == InformationTable.SCHEMATA) {
+        rows.addRows(target.table().listRows(names, schema, target.dialect()));
+        continue;
+      }
+      List<Item> members =
+          schema.name().equals(CatalogEditor.INFORMATION_SCHEMA)
+              ? InformationTable.listOwnTables()
+              : catalog.listMembers(schema.name());
+      for (List<Item> chunk : Lists.partition(members, ENTRIES_PER_CHUNK)) {
+        Cancellation.checkInterrupt();
+        ParallelRequests.mapInParallel(
+                selectItems(names, chunk, Item::name, conditions),
+                item -> listRows(target, Nodes.concatenate(names, List.of(item.name())), item))
+            .forEach(rows::addRows);
+      }
+    }
+  }
+
+  /** Returns the strings that {@code conditions} compare with the name of the schema. */
+  private static Set<String> findSchemaLiterals(List<Expression> conditions) {
+    return conditions.stream()
+        .map(condition -> condition.getCall().getArgumentsList())
+        .filter(
+            operands ->
+                operands.stream()
+                    .anyMatch(operand -> operand.hasColumnIndex() && operand.getColumnIndex() == 1))
+        .flatMap(List::stream)
+        .map(operand -> operand.getLiteral().getBytesValue().toStringUtf8())
+        .collect(Collectors.toSet());
+  }
+
+  /**
+   * Applies the conditions that read only {@code parentNames} and the next name, which each item
+   * has.
+   */
+  private static <T> List<T> selectItems(
+      List<String> parentNames,
+      List<T> items,
+      Function<T, String> nameOfItem,
+      List<Expression> conditions) {
+    int columnCount = parentNames.size() + 1;
+    List<Expression> nameConditions =
+        conditions.stream()
+            .filter(condition -> Expressions.findColumns(condition).length() <= columnCount)
+            .toList();
+    if (items.isEmpty() || nameConditions.isEmpty()) {
+      return items;
+    }
+    int[] indexes = new int[items.size()];
     int count =
-        nameFilter.selectRows(
-            ColumnValues.createBatch(
-                Collections.nCopies(table.getNameColumnCount(), DataType.VARCHAR),
-                entries.stream().map(table::listNameValues).toList()),
-            indexes);
-    return Arrays.stream(indexes, 0, count).mapToObj(entries::get).toList();
+        new ExpressionCompiler(InformationScans.class.getClassLoader())
+            .compileFilter(Predicates.tolerateFailure(Expressions.combineConjuncts(nameConditions)))
+            .selectRows(
+                ColumnValues.createBatch(
+                    Collections.nCopies(columnCount, DataType.VARCHAR),
+                    items.stream()
+                        .map(
+                            item -> Nodes.concatenate(parentNames, List.of(nameOfItem.apply(item))))
+                        .toList()),
+                indexes);
+    return Arrays.stream(indexes, 0, count).mapToObj(items::get).toList();
   }
 
   /**
    * One broken table must not hide the others from a client. An outage fails the query, which can
    * be repeated.
    */
-  private List<List<@Nullable Object>> listRows(Target target, CatalogEntry entry) {
+  private List<List<@Nullable Object>> listRows(Target target, List<String> names, Item item) {
     try {
-      return target.table().listRows(entry, describer, target.dialect());
+      return target.table().listRows(names, item, target.dialect());
     } catch (KeelsonException e) {
-      ErrorCode.Category category = e.getErrorCode().getCategory();
-      if (category != ErrorCode.Category.REQUEST && category != ErrorCode.Category.DATA) {
+      if (!isPermanent(e)) {
         throw e;
       }
-      failuresByName.put(TableName.ofEntry(entry), String.valueOf(e.getMessage()));
+      failuresByName.put(String.join(".", names), String.valueOf(e.getMessage()));
       return List.of();
     }
+  }
+
+  private static boolean isPermanent(KeelsonException failure) {
+    ErrorCode.Category category = failure.getErrorCode().getCategory();
+    return category == ErrorCode.Category.REQUEST || category == ErrorCode.Category.DATA;
   }
 }

@@ -6,23 +6,22 @@ import com.google.common.collect.ImmutableList;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.Field;
 import dev.keelson.planner.catalog.CatalogEditor;
-import dev.keelson.planner.catalog.CatalogEntries;
-import dev.keelson.planner.catalog.SecretCipher;
 import dev.keelson.planner.catalog.TableName;
 import dev.keelson.protocol.TypeCodec;
-import dev.keelson.protocol.plan.CatalogDefinition;
-import dev.keelson.protocol.plan.CatalogEntry;
 import dev.keelson.protocol.plan.CatalogEntry.Kind;
 import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.spi.option.SqlDialect;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The tables of {@code information_schema}. Each row starts with the name of a catalog entry. */
+/**
+ * The tables of {@code information_schema}. Each row starts with the name of a schema or a table.
+ */
 public enum InformationTable {
   SCHEMATA("catalog_name schema_name", "comment"),
   TABLES("table_catalog table_schema table_name", "table_type comment"),
@@ -31,34 +30,28 @@ public enum InformationTable {
       "table_catalog table_schema table_name",
       "column_name ordinal_position column_default is_nullable data_type comment extra_info");
 
-  private final int nameColumnCount;
   private final ImmutableList<String> columnNames;
 
   InformationTable(String nameColumns, String otherColumns) {
-    nameColumnCount = Splitter.on(' ').splitToList(nameColumns).size();
+
     columnNames = ImmutableList.copyOf(Splitter.on(' ').split(nameColumns + " " + otherColumns));
   }
 
-  public static Optional<InformationTable> findTable(TableName name) {
-    return Stream.of(values()).filter(table -> table.getName().equals(name)).findFirst();
+  public static Optional<InformationTable> findTable(String simpleName) {
+    return Stream.of(values())
+        .filter(table -> table.getName().simpleName().equals(simpleName))
+        .findFirst();
   }
 
-  /** Returns the entries of the information schema itself. */
-  static List<CatalogEntry> listOwnEntries() {
-    return Stream.concat(
-            Stream.of(
-                CatalogEntries.createEntry(
-                        TableName.ofSchema(CatalogEditor.INFORMATION_SCHEMA), Kind.SCHEMA)
-                    .build()),
-            Stream.of(values()).map(InformationTable::createEntry))
+  /** Returns the tables of the information schema itself. */
+  static List<CatalogListing.Item> listOwnTables() {
+    return Stream.of(values())
+        .map(
+            table ->
+                CatalogListing.Item.createWithoutText(
+                    table.getName().simpleName(), Kind.TABLE, table::getDefinition))
+        .sorted(Comparator.comparing(CatalogListing.Item::name))
         .toList();
-  }
-
-  private CatalogEntry createEntry() {
-    return CatalogEntries.writeDefinition(
-        CatalogEntries.createEntry(getName(), Kind.TABLE),
-        CatalogDefinition.newBuilder().setTable(getDefinition()).build(),
-        SecretCipher.NONE);
   }
 
   TableName getName() {
@@ -81,50 +74,29 @@ public enum InformationTable {
         .build();
   }
 
-  /** Returns the number of leading columns that {@link #listNameValues} supplies. */
-  int getNameColumnCount() {
-    return nameColumnCount;
-  }
-
-  List<String> listNameValues(CatalogEntry entry) {
-    return TableName.ofEntry(entry).listParts().subList(0, nameColumnCount);
-  }
-
-  boolean includesEntry(CatalogEntry entry) {
-    return switch (this) {
-      case SCHEMATA -> entry.getKind() == Kind.SCHEMA;
-      case VIEWS -> entry.getKind() == Kind.VIEW;
-      case TABLES, COLUMNS -> entry.getKind() != Kind.SCHEMA;
-    };
-  }
-
+  /** Returns the rows of {@code item}, whose catalog, schema and table have {@code names}. */
   List<List<@Nullable Object>> listRows(
-      CatalogEntry entry, TableDescriber describer, SqlDialect dialect) {
+      List<String> names, CatalogListing.Item item, SqlDialect dialect) {
     return switch (this) {
-      case SCHEMATA -> List.of(createRow(entry, findComment(entry)));
+      case SCHEMATA -> List.of(createRow(names, Strings.emptyToNull(item.comment().get())));
       case TABLES ->
           List.of(
               createRow(
-                  entry,
+                  names,
                   // Trino's clients know only two types.
-                  entry.getKind() == Kind.TABLE
-                          || (entry.getKind() == Kind.MATERIALIZED_VIEW
-                              && dialect == SqlDialect.TRINO)
+                  item.kind() == Kind.TABLE
+                          || (item.kind() == Kind.MATERIALIZED_VIEW && dialect == SqlDialect.TRINO)
                       ? "BASE TABLE"
-                      : entry.getKind().name().replace('_', ' '),
-                  findComment(entry)));
+                      : item.kind().name().replace('_', ' '),
+                  Strings.emptyToNull(item.comment().get())));
       case VIEWS ->
-          List.of(
-              createRow(
-                  entry,
-                  CatalogEntries.readDefinition(entry, describer.cipher()).getView().getSql()));
+          item.kind() == Kind.VIEW ? List.of(createRow(names, item.viewSql().get())) : List.of();
       case COLUMNS -> {
         List<List<@Nullable Object>> rows = new ArrayList<>();
-        for (ColumnDescription column :
-            ColumnDescription.listColumns(describer.describeEntry(entry))) {
+        for (ColumnDescription column : ColumnDescription.listColumns(item.description().get())) {
           rows.add(
               createRow(
-                  entry,
+                  names,
                   column.name(),
                   rows.size() + 1L,
                   null,
@@ -138,12 +110,9 @@ public enum InformationTable {
     };
   }
 
-  private static @Nullable String findComment(CatalogEntry entry) {
-    return Strings.emptyToNull(CatalogEntries.readPublicDefinition(entry).getComment());
-  }
-
-  private List<@Nullable Object> createRow(CatalogEntry entry, @Nullable Object... otherValues) {
-    List<@Nullable Object> row = new ArrayList<>(listNameValues(entry));
+  private static List<@Nullable Object> createRow(
+      List<String> names, @Nullable Object... otherValues) {
+    List<@Nullable Object> row = new ArrayList<>(names);
     Collections.addAll(row, otherValues);
     return row;
   }

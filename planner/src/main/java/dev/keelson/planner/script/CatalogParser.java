@@ -24,6 +24,23 @@ public record CatalogParser(TokenCursor cursor) implements FamilyParser {
           new CatalogStatement.CreateSchema(
               cursor.readSchemaName(), ignoresExisting, cursor.readComment()));
     }
+    boolean replacesCatalog = cursor.accept("CREATE", "OR", "REPLACE", "CATALOG");
+    if (replacesCatalog || cursor.accept("CREATE", "CATALOG")) {
+      Statement.ConflictPolicy policy =
+          replacesCatalog
+              ? Statement.ConflictPolicy.REPLACE
+              : cursor.accept("IF", "NOT", "EXISTS")
+                  ? Statement.ConflictPolicy.IGNORE
+                  : Statement.ConflictPolicy.FAIL;
+      return Optional.of(
+          new CatalogStatement.CreateCatalog(
+              cursor.readCatalogName(), policy, new TableParser(cursor).parseWithClause()));
+    }
+    if (cursor.accept("DROP", "CATALOG")) {
+      boolean ignoresMissing = cursor.accept("IF", "EXISTS");
+      return Optional.of(
+          new CatalogStatement.DropCatalog(cursor.readCatalogName(), ignoresMissing));
+    }
     if (cursor.accept("DROP")) {
       return Optional.of(parseDrop());
     }

@@ -1,6 +1,5 @@
 package dev.keelson.planner.script;
 
-import dev.keelson.planner.catalog.TableName;
 import dev.keelson.planner.script.MetadataQuery.LikePattern;
 import dev.keelson.protocol.plan.CatalogEntry;
 import java.util.List;
@@ -34,11 +33,9 @@ public record MetadataParser(TokenCursor cursor) implements FamilyParser {
       return new MetadataQuery.ShowCatalogs(start, parsePattern());
     }
     if (cursor.accept("SCHEMAS") || cursor.accept("DATABASES")) {
-      if (acceptContainerKeyword()) {
-        Token catalog = cursor.readIdentifier();
-        catalog.runAction(() -> TableName.validateCatalogName(catalog.value()));
-      }
-      return new MetadataQuery.ShowSchemas(start, parsePattern());
+      Optional<Token> catalog =
+          acceptContainerKeyword() ? Optional.of(cursor.readCatalogName()) : Optional.empty();
+      return new MetadataQuery.ShowSchemas(start, catalog, parsePattern());
     }
     boolean showsOnlyViews = cursor.accept("VIEWS");
     if (showsOnlyViews || cursor.accept("TABLES")) {

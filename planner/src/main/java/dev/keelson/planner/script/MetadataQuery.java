@@ -8,8 +8,9 @@ public sealed interface MetadataQuery extends Statement {
   /** {@code SHOW CATALOGS}. */
   record ShowCatalogs(Token subject, Optional<LikePattern> pattern) implements MetadataQuery {}
 
-  /** {@code SHOW SCHEMAS}. */
-  record ShowSchemas(Token subject, Optional<LikePattern> pattern) implements MetadataQuery {}
+  /** {@code SHOW SCHEMAS [FROM catalog]}. */
+  record ShowSchemas(Token subject, Optional<Token> catalog, Optional<LikePattern> pattern)
+      implements MetadataQuery {}
 
   /** {@code SHOW TABLES}, which includes views, or {@code SHOW VIEWS}. */
   record ShowTables(

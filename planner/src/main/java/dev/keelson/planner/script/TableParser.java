@@ -1,5 +1,6 @@
 package dev.keelson.planner.script;
 
+import com.google.common.base.CharMatcher;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
@@ -7,6 +8,7 @@ import dev.keelson.columnar.TypeKind;
 import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.ComputedColumn;
 import dev.keelson.protocol.plan.FieldDescriptor;
+import dev.keelson.protocol.plan.PartitionTransform;
 import dev.keelson.protocol.plan.TableCommand;
 import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.spi.Connectors;
@@ -23,6 +25,7 @@ import java.util.stream.Stream;
 /** Parses what follows the name in {@code CREATE TABLE}: columns, constraints and options. */
 final class TableParser {
   private static final int MAX_TYPE_DEPTH = 32;
+  private static final String IDENTITY = "identity";
   private static final int DEFAULT_DECIMAL_PRECISION = 10;
   private static final Map<String, Duration> INTERVAL_UNITS =
       Map.of(
@@ -55,7 +58,13 @@ final class TableParser {
     }
     cursor.readComment().ifPresent(table::setComment);
     if (cursor.accept("PARTITIONED", "BY")) {
-      table.addAllPartitionColumns(resolveColumns(readColumnNames()));
+      List<PartitionTransform> fields = cursor.readList("(", this::parsePartitionField, ")");
+      fields.stream()
+          .filter(field -> field.getTransform().equals(IDENTITY))
+          .forEach(field -> table.addPartitionColumns(field.getColumn()));
+      if (table.getPartitionColumnsCount() < fields.size()) {
+        table.addAllPartitionTransforms(fields);
+      }
     }
     watermarkColumn.ifPresent(column -> table.setWatermarkColumn(resolveColumn(column)));
     var _ = parseWithClause();
@@ -71,6 +80,34 @@ final class TableParser {
     }
     return new Statement.CreateTable(
         name, policy, isTemporary, table.build(), decimalWithoutPrecision);
+  }
+
+  /**
+   * Parses a column, {@code day(column)} or {@code bucket(width, column)}, as Spark spells them.
+   */
+  private PartitionTransform parsePartitionField() {
+    Token column = cursor.readIdentifier();
+    String transform = IDENTITY;
+    if (cursor.accept("(")) {
+      String name = column.value().toLowerCase(Locale.ROOT);
+      if (name.matches("(year|month|day|hour)s?")) {
+        transform = CharMatcher.is('s').trimTrailingFrom(name);
+      } else if (name.matches("bucket|truncate")) {
+        transform = "%s[%d]".formatted(name, cursor.readInteger());
+        cursor.expect(",");
+      } else {
+        throw column.createError(
+            ErrorCode.UNSUPPORTED,
+            "The partition transform is %s; expected year, month, day, hour, bucket or truncate"
+                .formatted(column.value()));
+      }
+      column = cursor.readIdentifier();
+      cursor.expect(")");
+    }
+    return PartitionTransform.newBuilder()
+        .setColumn(resolveColumns(List.of(column)).getFirst())
+        .setTransform(transform)
+        .build();
   }
 
   private static void validateMetadataColumns(Token name, TableDefinition table) {

@@ -48,7 +48,7 @@ public record Token(Kind kind, String value, String sqlText, int line, int colum
   /** Returns a token for {@code name} at the position of this one. */
   public Token withTableName(TableName name) {
     String text =
-        name.listParts().stream()
+        name.listWrittenParts().stream()
             .map(part -> Lexer.addQuotes(part, "\""))
             .collect(Collectors.joining("."));
     return new Token(

@@ -110,7 +110,7 @@ public final class TokenCursor {
     return readToken();
   }
 
-  /** Reads {@code [[keelson.]schema.]table} as one token; see {@link Token#getTableName}. */
+  /** Reads {@code [[catalog.]schema.]table} as one token; see {@link Token#getTableName}. */
   Token readTableName() {
     Token start = peekToken();
     List<String> parts = readNameParts();
@@ -119,13 +119,19 @@ public final class TokenCursor {
         : start.withTableName(start.reportErrors(() -> TableName.parseParts(parts)));
   }
 
-  /** Reads {@code [keelson.]schema}, and returns the schema in lower case. */
+  /** Reads {@code [catalog.]schema} in lower case; see {@link TableName#resolveSchemaName}. */
   Token readSchemaName() {
     Token start = peekToken();
     List<String> parts = readNameParts();
     return start.withTableName(
         TableName.createUnqualified(start.reportErrors(() -> TableName.parseSchemaName(parts)))
             .toLowerCase());
+  }
+
+  /** Returns the name in lower case. */
+  Token readCatalogName() {
+    Token name = readIdentifier();
+    return name.withTableName(TableName.createUnqualified(name.value()).toLowerCase());
   }
 
   /** Returns false for a column that is called comment. */

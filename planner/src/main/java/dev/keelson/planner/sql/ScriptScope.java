@@ -24,6 +24,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.apache.calcite.rel.type.RelDataType;
@@ -58,7 +59,11 @@ public final class ScriptScope implements Environment {
   private final PlanningRules rules;
   private final boolean usesFirstReleaseLayout;
   private Function<TableName, Optional<Relation>> catalogResolver = _ -> Optional.empty();
+  private Predicate<String> isExternalCatalog = _ -> false;
+
+  /** As the catalog spells it. It ends with a dot if only another catalog is in use. */
   private String schemaName = "";
+
   private LocalNames localNames = LocalNames.VISIBLE;
   private SqlDialect dialect = SqlDialect.KEELSON;
   private @Nullable TrinoSession trinoSession;
@@ -103,14 +108,34 @@ public final class ScriptScope implements Environment {
 
   /** Returns the catalog's form of {@code name}, unless it has no schema and none is in use. */
   public Optional<TableName> qualifyName(TableName name) {
-    return Optional.of(name.isQualified() ? name : new TableName(schemaName, name.simpleName()))
-        .filter(TableName::isQualified)
-        .map(TableName::toLowerCase);
+    return (name.isQualified()
+            ? Optional.of(qualifySchemaName(name.schemaName()))
+            : findSchemaName())
+        .map(schema -> new TableName(schema, name.simpleName()).toLowerCase());
+  }
+
+  /** Returns the catalog's form of a schema name that the script has written. */
+  public String qualifySchemaName(String name) {
+    return TableName.resolveSchemaName(name, getCatalogName());
+  }
+
+  /** Returns the catalog's form of the schema that is in use. */
+  public Optional<String> findSchemaName() {
+    return Optional.of(schemaName)
+        .filter(name -> !name.isEmpty() && !name.equals(getCatalogName() + "."));
+  }
+
+  @Override
+  public String getCatalogName() {
+    String name = TableName.parseCatalogName(schemaName);
+    return isExternalCatalog.test(name) ? name : TableName.CATALOG_NAME;
   }
 
   /** {@code resolver} gets the results of {@link #qualifyName}. */
-  public void setCatalogResolver(Function<TableName, Optional<Relation>> resolver) {
+  public void setCatalogResolver(
+      Function<TableName, Optional<Relation>> resolver, Predicate<String> isCatalogName) {
     catalogResolver = resolver;
+    isExternalCatalog = isCatalogName;
   }
 
   public SqlDialect getDialect() {

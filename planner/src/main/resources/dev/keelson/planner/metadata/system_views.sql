@@ -1,10 +1,10 @@
 -- The views of the catalog "system"; see SystemViews. Those in "jdbc" have the columns of java.sql.DatabaseMetaData.
 
 CREATE VIEW system.jdbc.catalogs AS
-SELECT DISTINCT catalog_name AS table_cat FROM information_schema.schemata;
+SELECT DISTINCT catalog_name AS table_cat FROM system.information_schema.schemata;
 
 CREATE VIEW system.jdbc.schemas AS
-SELECT schema_name AS table_schem, catalog_name AS table_catalog FROM information_schema.schemata;
+SELECT schema_name AS table_schem, catalog_name AS table_catalog FROM system.information_schema.schemata;
 
 CREATE VIEW system.jdbc.table_types AS
 SELECT * FROM (VALUES ('TABLE'), ('VIEW')) AS types (table_type);
@@ -13,7 +13,7 @@ CREATE VIEW system.jdbc.tables AS
 SELECT table_catalog AS table_cat, table_schema AS table_schem, table_name, IF(table_type = 'VIEW', 'VIEW', 'TABLE') AS table_type,
   comment AS remarks, CAST(NULL AS VARCHAR) AS type_cat, CAST(NULL AS VARCHAR) AS type_schem, CAST(NULL AS VARCHAR) AS type_name,
   CAST(NULL AS VARCHAR) AS self_referencing_col_name, CAST(NULL AS VARCHAR) AS ref_generation
-FROM information_schema.tables;
+FROM system.information_schema.tables;
 
 CREATE VIEW system.jdbc.types AS
 SELECT type_name, CAST(code AS BIGINT) AS data_type, CAST(size AS BIGINT) AS precision, CAST(NULL AS VARCHAR) AS literal_prefix,
@@ -37,17 +37,17 @@ SELECT table_catalog AS table_cat, table_schema AS table_schem, table_name, colu
   t.sql_datetime_sub, IF(t.type_name IN ('varchar', 'varbinary'), t.precision, NULL) AS char_octet_length, ordinal_position, is_nullable,
   CAST(NULL AS VARCHAR) AS scope_catalog, CAST(NULL AS VARCHAR) AS scope_schema, CAST(NULL AS VARCHAR) AS scope_table,
   CAST(NULL AS BIGINT) AS source_data_type, '' AS is_autoincrement, '' AS is_generatedcolumn
-FROM information_schema.columns AS c JOIN system.jdbc.types AS t ON t.type_name = REGEXP_REPLACE(c.data_type, '\(.*\)', '', 's');
+FROM system.information_schema.columns AS c JOIN system.jdbc.types AS t ON t.type_name = REGEXP_REPLACE(c.data_type, '\(.*\)', '', 's');
 
 CREATE VIEW system.metadata.catalogs AS
-SELECT DISTINCT catalog_name, catalog_name AS connector_id, catalog_name AS connector_name FROM information_schema.schemata;
+SELECT DISTINCT catalog_name, catalog_name AS connector_id, catalog_name AS connector_name FROM system.information_schema.schemata;
 
 CREATE VIEW system.metadata.table_comments AS
-SELECT table_catalog AS catalog_name, table_schema AS schema_name, table_name, comment FROM information_schema.tables;
+SELECT table_catalog AS catalog_name, table_schema AS schema_name, table_name, comment FROM system.information_schema.tables;
 
 CREATE VIEW system.metadata.materialized_views AS
 SELECT table_catalog AS catalog_name, table_schema AS schema_name, table_name AS name, comment
-FROM information_schema.tables WHERE table_type = 'MATERIALIZED VIEW';
+FROM system.information_schema.tables WHERE table_type = 'MATERIALIZED VIEW';
 
 -- Keelson has none of the following objects.
 

@@ -1,19 +1,14 @@
 package dev.keelson.planner.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.common.base.Splitter;
-import dev.keelson.columnar.KeelsonException;
 import dev.keelson.planner.LocalJobRunner;
 import dev.keelson.protocol.plan.CatalogExportHeader;
 import dev.keelson.protocol.plan.DroppedTable;
 import dev.keelson.spi.ConnectorContext;
-import dev.keelson.testservices.ProjectFiles;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -38,33 +33,20 @@ class CatalogStatementTest {
   }
 
   static Stream<String> listScenarios() {
-    return ProjectFiles.readFiles("planner/src/test/resources/catalog", ".txt").values().stream()
-        .flatMap(text -> Splitter.on("\n\n").splitToStream(text));
+    return Scenarios.listScenarios("catalog");
   }
 
   @ParameterizedTest(name = "[{index}]")
   @MethodSource("listScenarios")
   void runsScenario(String scenario) {
-    for (String line : scenario.lines().filter(text -> !text.startsWith("#")).toList()) {
-      List<String> parts = Splitter.on(" ==> ").splitToList(line);
-      String script =
-          parts
-              .getFirst()
-              .replace("$delta", "WITH ('connector' = 'delta', 'path' = 'external')")
-              .replace("$trino", "SET 'sql.dialect' = 'trino'")
-              .replace("$csv", CSV);
-      String expected = parts.size() == 1 ? "" : parts.getLast();
-      if (expected.startsWith("ERROR ")) {
-        assertThatThrownBy(() -> catalog.runScript(script), "%s", line)
-            .isInstanceOf(KeelsonException.class)
-            .hasMessageContaining(expected.substring("ERROR ".length()));
-      } else {
-        assertThatCode(
-                () -> assertThat(String.join(" ", catalog.runScript(script))).isEqualTo(expected))
-            .as("%s", line)
-            .doesNotThrowAnyException();
-      }
-    }
+    Scenarios.runScenario(
+        scenario,
+        script ->
+            catalog.runScript(
+                script
+                    .replace("$delta", "WITH ('connector' = 'delta', 'path' = 'external')")
+                    .replace("$trino", "SET 'sql.dialect' = 'trino'")
+                    .replace("$csv", CSV)));
   }
 
   @ParameterizedTest

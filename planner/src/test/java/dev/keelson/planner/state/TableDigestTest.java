@@ -49,6 +49,7 @@ class TableDigestTest {
           "comment",
           "column_comments",
           "write_format",
+          "partition_transforms",
           "row_checks",
           "has_generated_key");
 

@@ -3,8 +3,10 @@ package dev.keelson.systemtests.clauses;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
+import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.spi.Connector;
 import dev.keelson.spi.Connectors;
+import dev.keelson.spi.TableCapability;
 import dev.keelson.testservices.ProjectFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -117,7 +119,13 @@ class TableOptionEffectTest {
 
   @Test
   void hasUseOfEveryConnector() {
+    // A table of an external catalog has no declared options.
     assertThat(Connectors.listConnectors())
+        .filteredOn(
+            connector ->
+                !connector
+                    .getCapabilities(TableDefinition.getDefaultInstance())
+                    .contains(TableCapability.HAS_CATALOG))
         .map(Connector::getName)
         .isSubsetOf(Stream.of(TableUse.values()).map(TableUse::getConnectorName).toList());
   }

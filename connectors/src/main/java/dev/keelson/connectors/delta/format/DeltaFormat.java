@@ -13,22 +13,20 @@ import dev.keelson.connectors.file.write.PartitionedWriter;
 import dev.keelson.connectors.table.format.DeletionVectorWriter;
 import dev.keelson.connectors.table.format.FormatTerms;
 import dev.keelson.connectors.table.format.LogWriter;
+import dev.keelson.connectors.table.format.ParquetTableFormat;
 import dev.keelson.connectors.table.format.PartitionValueCheck;
 import dev.keelson.connectors.table.format.RetentionPolicy;
-import dev.keelson.connectors.table.format.TableFormat;
 import dev.keelson.connectors.table.format.TableHistory;
 import dev.keelson.connectors.table.format.TableLog;
 import dev.keelson.connectors.table.format.TableSnapshot;
-import dev.keelson.formats.parquet.ParquetFormat;
 import dev.keelson.protocol.connector.TableWriteFormat;
 import dev.keelson.spi.ConnectorContext;
 import dev.keelson.spi.TableOptions;
-import dev.keelson.storage.ObjectStore;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** A Delta Lake table with the options of one declaration. */
-public final class DeltaFormat implements TableFormat {
+public final class DeltaFormat extends ParquetTableFormat {
   private static final FormatTerms TERMS =
       new FormatTerms(
           "Delta",
@@ -37,19 +35,17 @@ public final class DeltaFormat implements TableFormat {
           "delta.logRetentionDuration");
 
   private final ConnectorContext context;
-  private final String tableUri;
-  private final ParquetFormat fileFormat;
+
   private final DeltaRetention retention;
   private final ZonelessPartitionTimes zonelessTimes;
   private final DeltaLogFiles logFiles;
 
   private DeltaFormat(ConnectorContext context, TableOptions options) {
+    super(TERMS, context.objectStore(), options);
     this.context = context;
-    tableUri = options.getPathUri();
-    fileFormat = ParquetFormat.createFormat(context.objectStore(), options);
     retention = DeltaRetention.parseOptions(options);
     zonelessTimes = ZonelessPartitionTimes.parseOptions(options);
-    logFiles = DeltaLogFiles.ofTable(context.objectStore(), tableUri);
+    logFiles = DeltaLogFiles.ofTable(context.objectStore(), getTableUri());
   }
 
   public static DeltaFormat parseOptions(ConnectorContext context, TableOptions options) {
@@ -61,39 +57,19 @@ public final class DeltaFormat implements TableFormat {
   }
 
   @Override
-  public FormatTerms getTerms() {
-    return TERMS;
-  }
-
-  @Override
-  public String getTableUri() {
-    return tableUri;
-  }
-
-  @Override
   public String getMetadataDirectoryUri() {
     return logFiles.logUri();
   }
 
   @Override
-  public ObjectStore getStore() {
-    return context.objectStore();
-  }
-
-  @Override
-  public ParquetFormat getFileFormat() {
-    return fileFormat;
-  }
-
-  @Override
   public TableLog openLog(Supplier<MemoryReservation> reservations) {
     return new DeltaTableLog(
-        this, new DeltaLog(context.withMemory(reservations), fileFormat, tableUri));
+        this, new DeltaLog(context.withMemory(reservations), getFileFormat(), getTableUri()));
   }
 
   @Override
   public TableHistory getHistory() {
-    return new DeltaTableHistory(tableUri, logFiles);
+    return new DeltaTableHistory(getTableUri(), logFiles);
   }
 
   @Override

@@ -33,7 +33,7 @@ public final class DeltaVectorWriter implements DeletionVectorWriter {
   }
 
   @Override
-  public DeletionVector addVector(RoaringBitmap positions) {
+  public DeletionVector addVector(String dataUri, RoaringBitmap positions) {
     if (upload == null) {
       uri = directoryUri + "/" + DeltaDeletionVectors.formatFileName(UUID.randomUUID());
       upload = store.createUpload(uri);

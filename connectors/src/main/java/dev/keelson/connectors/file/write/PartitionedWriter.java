@@ -62,6 +62,8 @@ public final class PartitionedWriter implements SinkWriter {
   private long targetFileBytes = TARGET_FILE_BYTES;
   private long targetFileRowCount = Long.MAX_VALUE;
   private boolean hasSinglePartition;
+  private @Nullable UnaryOperator<RowBatch> partitionDeriver;
+  private ByteString openPartitionKey = ByteString.EMPTY;
 
   /** The buffered rows of one partition, as {@link BatchCodec} blocks. */
   private record Partition(List<PartitionValue> values, List<byte[]> blocks) {}
@@ -113,6 +115,15 @@ public final class PartitionedWriter implements SinkWriter {
     hasSinglePartition = true;
   }
 
+  /**
+   * Makes {@code deriver} append the layout's partition columns to each batch. The rows of one
+   * input file can then have several partitions, so {@link #assumeSinglePartition} only tells that
+   * they come in long runs.
+   */
+  public void setPartitionDeriver(UnaryOperator<RowBatch> deriver) {
+    partitionDeriver = deriver;
+  }
+
   public void removeFileSizeLimit() {
     targetFileBytes = Long.MAX_VALUE;
   }
@@ -123,12 +134,13 @@ public final class PartitionedWriter implements SinkWriter {
   }
 
   @Override
-  public void addBatch(RowBatch batch) {
-    if (batch.getRowCount() == 0) {
+  public void addBatch(RowBatch rows) {
+    if (rows.getRowCount() == 0) {
       return;
     }
-
-    if (hasSinglePartition || layout.partitionIndexes().isEmpty()) {
+    RowBatch batch = partitionDeriver == null ? rows : partitionDeriver.apply(rows);
+    if (layout.partitionIndexes().isEmpty()
+        || (hasSinglePartition && (partitionDeriver == null || tryContinueRun(batch)))) {
       writeRows(
           valueFormatter.apply(layout.getPartitionValues(batch, 0)),
           batch.selectColumns(storedIndexes));
@@ -163,6 +175,21 @@ public final class PartitionedWriter implements SinkWriter {
     memory.close();
   }
 
+  /** Returns whether {@code batch} has one partition. An open file then has that partition too. */
+  private boolean tryContinueRun(RowBatch batch) {
+    ByteString key = partitionKeys.encodeKey(batch, 0);
+    for (int row = 1; row < batch.getRowCount(); row++) {
+      if (!key.equals(partitionKeys.encodeKey(batch, row))) {
+        return false;
+      }
+    }
+    if (!key.equals(openPartitionKey)) {
+      completeOpenFile();
+      openPartitionKey = key;
+    }
+    return true;
+  }
+
   private void bufferRows(RowBatch batch) {
     Map<ByteString, IntStream.Builder> rowsByKey = new LinkedHashMap<>();
     for (int row = 0; row < batch.getRowCount(); row++) {
@@ -193,6 +220,7 @@ public final class PartitionedWriter implements SinkWriter {
 
   private void flushPartitions() {
     for (Partition partition : partitions.values()) {
+      completeOpenFile();
       BatchDecoder decoder = new BatchDecoder(0);
       BatchConsumer output = batch -> writeRows(partition.values, batch);
       partition.blocks.forEach(block -> decoder.readBlocks(new ByteReader(block), output));

@@ -2,6 +2,7 @@ package dev.keelson.connectors.iceberg.metadata;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterables;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.Field;
@@ -16,10 +17,12 @@ import dev.keelson.protocol.connector.FieldIdMapping;
 import dev.keelson.protocol.connector.FileSplit;
 import dev.keelson.protocol.connector.PartitionValue;
 import dev.keelson.protocol.connector.StagedFile;
+import dev.keelson.protocol.connector.TableWriteFormat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.PartitionField;
@@ -41,6 +44,7 @@ final class IcebergCodec implements FileCodec {
   private final org.apache.iceberg.TableMetadata table;
   private final Schema schema;
   private final IcebergTypes types;
+  private final Supplier<StagedFileConverter> converter;
 
   /** Has only the names in files without ids. */
   private final FieldIdMapping nameMapping;
@@ -52,6 +56,7 @@ final class IcebergCodec implements FileCodec {
     this.types = types;
     this.table = table;
     this.schema = schema;
+    converter = Suppliers.memoize(() -> new StagedFileConverter(types, table));
     FieldIdMapping.Builder mapping = FieldIdMapping.newBuilder();
     if (table.properties().get(TableProperties.DEFAULT_NAME_MAPPING) instanceof String json) {
       addStoredNames(
@@ -124,7 +129,7 @@ final class IcebergCodec implements FileCodec {
               .orElseThrow(
                   () ->
                       IcebergErrors.createFeatureError(
-                          types.tableUri(),
+                          types.tableName(),
                           "equality deletes by field %d, which is no top-level column of a primitive type"
                               .formatted(id)));
       int partitionIndex =
@@ -191,12 +196,17 @@ final class IcebergCodec implements FileCodec {
 
   @Override
   public FileSplit describeFile(StagedFile file) {
-    throw IcebergErrors.createWriteError(types.tableUri());
+    return describeFile(convertStagedFile(file));
   }
 
   @Override
   public TableFile convertStagedFile(StagedFile file) {
-    throw IcebergErrors.createWriteError(types.tableUri());
+    return new IcebergFile(
+        this, converter.get().convertFile(file), List.of(), Long.MAX_VALUE, true, true);
+  }
+
+  TableWriteFormat createWriteFormat() {
+    return converter.get().createWriteFormat();
   }
 
   @Override

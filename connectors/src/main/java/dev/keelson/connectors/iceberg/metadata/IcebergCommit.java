@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.apache.iceberg.DataOperations;
@@ -29,16 +30,24 @@ record IcebergCommit(
     org.apache.iceberg.TableMetadata table,
     Snapshot snapshot)
     implements LogCommit {
+  // The keys of Keelson's entries in a snapshot's summary.
+  static final String OPERATION_KEY = "keelson.operation";
+  static final String BLIND_APPEND_KEY = "keelson.is-blind-append";
+  static final String MARKER_KEY = "keelson.marker";
+
   @Override
   public long getVersion() {
     return snapshot.sequenceNumber();
   }
 
-  /** A snapshot without a parent follows the empty table. */
+  /**
+   * A snapshot without a parent follows the empty table, unless Keelson has created the table with
+   * it.
+   */
   @Override
   public long getParentVersion() {
     if (snapshot.parentId() == null) {
-      return getVersion() == 0 ? -1 : 0;
+      return getVersion() == 0 || "CREATE".equals(getSummary().get(OPERATION_KEY)) ? -1 : 0;
     }
     return findParent()
         .map(Snapshot::sequenceNumber)
@@ -55,35 +64,56 @@ record IcebergCommit(
     return Long.toString(snapshot.snapshotId());
   }
 
+  private Map<String, String> getSummary() {
+    return Objects.requireNonNullElse(snapshot.summary(), Map.of());
+  }
+
   @Override
   public CommitSummary summarize() {
-    Map<String, String> summary = Objects.requireNonNullElse(snapshot.summary(), Map.of());
+    Map<String, String> summary = new TreeMap<>(getSummary());
+    summary.put("snapshot-id", computeDigest());
+    long addedFileCount = PropertyUtil.propertyAsLong(summary, SnapshotSummary.ADDED_FILES_PROP, 0);
     return new CommitSummary(
-        Optional.ofNullable(snapshot.operation()),
+        Optional.ofNullable(summary.getOrDefault(OPERATION_KEY, snapshot.operation())),
         Optional.of(JsonUtil.mapper().valueToTree(summary).toString()),
         Optional.ofNullable(summary.get("engine-name")),
         snapshot.timestampMillis(),
         OptionalLong.of(snapshot.timestampMillis()),
-        snapshot.parentId() == null && getVersion() > 1
+        (snapshot.parentId() == null && getVersion() > 1)
+                || "REPLACE".equals(summary.get(OPERATION_KEY))
             ? CommitSummary.Effect.REPLACEMENT
             : CommitSummary.Effect.OTHER,
         changesData(),
         findParent()
             .filter(parent -> Objects.equals(parent.schemaId(), snapshot.schemaId()))
             .isEmpty(),
-        DataOperations.APPEND.equals(snapshot.operation()),
+        isAppend()
+            && (addedFileCount == 0
+                || PropertyUtil.propertyAsBoolean(summary, BLIND_APPEND_KEY, true)),
         false,
-        PropertyUtil.propertyAsLong(summary, SnapshotSummary.ADDED_FILES_PROP, 0),
+        addedFileCount,
         PropertyUtil.propertyAsLong(summary, SnapshotSummary.DELETED_FILES_PROP, 0));
+  }
+
+  private boolean isAppend() {
+    return DataOperations.APPEND.equals(snapshot.operation());
   }
 
   private boolean changesData() {
     return !DataOperations.REPLACE.equals(snapshot.operation());
   }
 
-  /** A new delete file can apply to any earlier data file, so this compares the two snapshots. */
+  /**
+   * A new delete file can apply to any earlier data file, so this compares two snapshots except for
+   * an append.
+   */
   @Override
   public void forEachEntry(Consumer<FileEntry> output) {
+    if (isAppend()) {
+      IcebergSnapshot.createCommitted(format, reservations, table, snapshot)
+          .forEachAppendedFile(output::accept);
+      return;
+    }
     if (snapshot.parentId() != null && findParent().isEmpty()) {
       throw new KeelsonException(
           ErrorCode.INPUT_CHANGED,
@@ -129,7 +159,7 @@ record IcebergCommit(
 
   @Override
   public boolean hasMarker(SinkCommit commit) {
-    return false;
+    return IcebergMarkers.getMarkerKey(commit).equals(getSummary().get(MARKER_KEY));
   }
 
   @Override

@@ -12,6 +12,7 @@ import dev.keelson.protocol.connector.PartitionValue;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -21,12 +22,14 @@ import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileContent;
 import org.apache.iceberg.util.ContentFileUtil;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A data file with the delete files that apply to it.
  *
  * @param codec that of the snapshot which has listed the file
  * @param snapshotMillis the time of that snapshot, or for a tombstone, of the one that removed it
+ * @param stagedVector if not null, an uncommitted vector that includes the rows of {@code deletes}
  */
 record IcebergFile(
     IcebergCodec codec,
@@ -34,8 +37,19 @@ record IcebergFile(
     List<DeleteFile> deletes,
     long snapshotMillis,
     boolean isAdd,
-    boolean changesData)
+    boolean changesData,
+    @Nullable DeletionVector stagedVector)
     implements FileEntry {
+  IcebergFile(
+      IcebergCodec codec,
+      DataFile data,
+      List<DeleteFile> deletes,
+      long snapshotMillis,
+      boolean isAdd,
+      boolean changesData) {
+    this(codec, data, deletes, snapshotMillis, isAdd, changesData, null);
+  }
+
   @Override
   public String getUri() {
     return MetadataFiles.resolveUri(data.location());
@@ -57,6 +71,9 @@ record IcebergFile(
     StringBuilder text = new StringBuilder(data.location());
     deletes.forEach(
         file -> text.append('\0').append(file.location()).append('@').append(file.contentOffset()));
+    if (stagedVector != null) {
+      text.append("\0staged").append(stagedVector.getUri()).append(stagedVector.getOffset());
+    }
     return FingerprintMap.hashText(text.toString());
   }
 
@@ -67,7 +84,7 @@ record IcebergFile(
 
   @Override
   public long getCreationOrder() {
-    return data.fileSequenceNumber();
+    return Objects.requireNonNullElse(data.fileSequenceNumber(), Long.MAX_VALUE);
   }
 
   @Override
@@ -83,13 +100,16 @@ record IcebergFile(
   /** Only the count of a vector is exact, because a delete file can apply to many data files. */
   @Override
   public long getDeletedRowCount() {
+    if (stagedVector != null) {
+      return stagedVector.getCardinality();
+    }
     return Math.min(data.recordCount(), deletes.stream().mapToLong(DeleteFile::recordCount).sum());
   }
 
   @Override
   public Optional<DeletionVector> findDeletionVector() {
-    if (deletes.isEmpty()) {
-      return Optional.empty();
+    if (stagedVector != null || deletes.isEmpty()) {
+      return Optional.ofNullable(stagedVector);
     }
     DeletionVector.Builder vector = DeletionVector.newBuilder();
     Map<Set<Integer>, EqualityDeletes.Builder> deletesByKeyIds = new LinkedHashMap<>();
@@ -135,7 +155,7 @@ record IcebergFile(
 
   @Override
   public TableFile withDeletionVector(DeletionVector vector, long rowCount) {
-    throw IcebergErrors.createWriteError(getUri());
+    return new IcebergFile(codec, data, deletes, snapshotMillis, true, true, vector);
   }
 
   @Override

@@ -1,88 +1,109 @@
 package dev.keelson.connectors.iceberg.metadata;
 
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.MemoryReservation;
 import dev.keelson.connectors.file.metadata.TableLayout;
 import dev.keelson.connectors.file.write.PartitionedWriter;
+import dev.keelson.connectors.iceberg.write.IcebergFileWriters;
+import dev.keelson.connectors.iceberg.write.PuffinVectorWriter;
 import dev.keelson.connectors.table.format.DeletionVectorWriter;
 import dev.keelson.connectors.table.format.FormatTerms;
 import dev.keelson.connectors.table.format.LogWriter;
+import dev.keelson.connectors.table.format.ParquetTableFormat;
 import dev.keelson.connectors.table.format.PartitionValueCheck;
 import dev.keelson.connectors.table.format.RetentionPolicy;
-import dev.keelson.connectors.table.format.TableFormat;
 import dev.keelson.connectors.table.format.TableHistory;
 import dev.keelson.connectors.table.format.TableLog;
 import dev.keelson.connectors.table.format.TableSnapshot;
-import dev.keelson.formats.parquet.ParquetFormat;
+import dev.keelson.protocol.connector.FileSplit;
 import dev.keelson.protocol.connector.TableWriteFormat;
 import dev.keelson.spi.ConnectorContext;
 import dev.keelson.spi.TableOptions;
 import dev.keelson.storage.ObjectStore;
+import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableProperties;
 
 /**
- * An Iceberg table of format version 2 or 3, which Keelson reads but does not write. No connector
- * offers it yet; journal/table-formats.md lists what catalogs, streams and writes need.
+ * An Iceberg table of format version 2 or 3. Its URI is only the directory of the files that
+ * Keelson writes. Keelson deletes no file that a snapshot has had, because the catalog owns the
+ * table.
  */
-public final class IcebergFormat implements TableFormat {
+public final class IcebergFormat extends ParquetTableFormat {
   private static final FormatTerms TERMS =
       new FormatTerms(
-          "Iceberg",
-          "",
-          "history.expire.max-snapshot-age-ms",
-          "history.expire.max-snapshot-age-ms");
+          "Iceberg", "", TableProperties.MAX_SNAPSHOT_AGE_MS, TableProperties.MAX_SNAPSHOT_AGE_MS);
 
-  /** Finds a table's current metadata, as a catalog does. Only planning calls it. Thread-safe. */
-  @FunctionalInterface
-  public interface TableLoader {
-    /** Returns nothing if the table does not exist. */
-    Optional<org.apache.iceberg.TableMetadata> loadTable();
-  }
+  /** A copy can have the rows of an earlier specification, so its writer derives the partition. */
+  private static final PartitionValueCheck DERIVED_PARTITIONS =
+      new PartitionValueCheck() {
+        @Override
+        public boolean keepsValuesInCopy(List<FileSplit> originals) {
+          return false;
+        }
+      };
 
   private final ConnectorContext context;
-  private final String tableUri;
-  private final ObjectStore store;
-  private final ParquetFormat fileFormat;
-  private final TableLoader loader;
+  private final CatalogTable table;
+
+  /**
+   * The last sequence number before the latest request of this instance whose outcome is unknown.
+   */
+  private volatile long pendingSequenceNumber = -1;
 
   /** {@code store} has the credentials for the table's files. */
   public IcebergFormat(
-      ConnectorContext context, TableOptions options, ObjectStore store, TableLoader loader) {
+      ConnectorContext context, TableOptions options, ObjectStore store, CatalogTable table) {
+    super(TERMS, store, options);
     this.context = context;
-    this.store = store;
-    this.loader = loader;
-    tableUri = options.getPathUri();
-    fileFormat = ParquetFormat.createFormat(store, options);
+    this.table = table;
   }
 
-  Optional<org.apache.iceberg.TableMetadata> loadTable() {
-    return loader.loadTable();
+  CatalogTable getCatalogTable() {
+    return table;
+  }
+
+  String getTableName() {
+    return table.getName();
+  }
+
+  Optional<TableMetadata> loadTable() {
+    return table.loadTable();
+  }
+
+  /** Returns the metadata from which a commit creates the absent table. */
+  TableMetadata getStagedTable() {
+    return table
+        .findStagedTable()
+        .orElseThrow(
+            () ->
+                new KeelsonException(
+                    ErrorCode.SINK_CONFLICT,
+                    getDisplayName() + " has been dropped or renamed since the job's submission"));
+  }
+
+  void recordPendingWrite(TableMetadata base) {
+    pendingSequenceNumber = base.lastSequenceNumber();
+  }
+
+  /** Any later snapshot makes the catalog refuse a pending request. */
+  boolean mayHavePendingWrite(TableMetadata current) {
+    return current.lastSequenceNumber() <= pendingSequenceNumber;
   }
 
   @Override
-  public FormatTerms getTerms() {
-    return TERMS;
-  }
-
-  @Override
-  public String getTableUri() {
-    return tableUri;
+  public String getDisplayName() {
+    return "Iceberg table " + table.getName();
   }
 
   @Override
   public String getMetadataDirectoryUri() {
-    return tableUri + "/metadata";
-  }
-
-  @Override
-  public ObjectStore getStore() {
-    return store;
-  }
-
-  @Override
-  public ParquetFormat getFileFormat() {
-    return fileFormat;
+    return table.getMetadataDirectoryUri();
   }
 
   @Override
@@ -97,7 +118,7 @@ public final class IcebergFormat implements TableFormat {
 
   @Override
   public PartitionValueCheck getPartitionValueCheck() {
-    return PartitionValueCheck.NONE;
+    return DERIVED_PARTITIONS;
   }
 
   @Override
@@ -107,27 +128,29 @@ public final class IcebergFormat implements TableFormat {
 
   @Override
   public LogWriter createLogWriter(TableLog log) {
-    throw IcebergErrors.createWriteError(tableUri);
+    return new IcebergLogWriter(this, (IcebergLog) log);
   }
 
   @Override
   public RetentionPolicy resolveRetention(TableSnapshot snapshot) {
-    throw IcebergErrors.createWriteError(tableUri);
+    return new RetentionPolicy(
+        Optional.empty(), Optional.empty(), Optional.empty(), Duration.ZERO, false, false);
   }
 
   @Override
   public PartitionedWriter createFileWriter(
       TableWriteFormat writeFormat, TableLayout layout, String directoryUri, String writerName) {
-    throw IcebergErrors.createWriteError(tableUri);
+    return IcebergFileWriters.createWriter(
+        this, writeFormat, layout.columns(), directoryUri, writerName);
   }
 
   @Override
   public DeletionVectorWriter createVectorWriter(String directoryUri) {
-    throw IcebergErrors.createWriteError(tableUri);
+    return new PuffinVectorWriter(getStore(), directoryUri);
   }
 
   @Override
   public Predicate<String> createTableFileFilter(TableSnapshot snapshot) {
-    throw IcebergErrors.createWriteError(tableUri);
+    throw IcebergErrors.createWriteError(getTableName(), "VACUUM");
   }
 }

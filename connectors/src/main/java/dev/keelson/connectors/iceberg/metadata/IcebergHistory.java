@@ -61,6 +61,6 @@ record IcebergHistory(IcebergFormat format, Supplier<MemoryReservation> reservat
 
   @Override
   public void forEachStoredCommit(long lastVersion, Consumer<LogCommit> output) {
-    throw IcebergErrors.createWriteError(format.getTableUri());
+    throw IcebergErrors.createWriteError(format.getTableName(), "VACUUM");
   }
 }

@@ -21,9 +21,7 @@ final class IcebergLog implements TableLog {
   @Override
   public TableSnapshot refreshSnapshot() {
     clearSnapshot();
-    format
-        .loadTable()
-        .ifPresent(table -> snapshot = IcebergSnapshot.createLatest(format, reservations, table));
+    format.loadTable().ifPresent(this::setLatest);
     return snapshot;
   }
 
@@ -35,12 +33,35 @@ final class IcebergLog implements TableLog {
       snapshot =
           IcebergSnapshot.createCommitted(format, reservations, commit.table(), commit.snapshot());
     }
+    if (!snapshot.exists() && version > 0) {
+      // The snapshot is on another branch, or precedes a rollback or a replacement.
+      format
+          .loadTable()
+          .ifPresent(
+              table ->
+                  table.snapshots().stream()
+                      .filter(other -> other.sequenceNumber() == version)
+                      .findFirst()
+                      .ifPresent(
+                          other ->
+                              snapshot =
+                                  IcebergSnapshot.createCommitted(
+                                      format, reservations, table, other)));
+    }
     return snapshot.exists() ? Optional.of(snapshot) : Optional.empty();
   }
 
   @Override
-  public TableSnapshot getSnapshot() {
+  public IcebergSnapshot getSnapshot() {
     return snapshot;
+  }
+
+  void setLatest(org.apache.iceberg.TableMetadata table) {
+    snapshot = IcebergSnapshot.createLatest(format, reservations, table);
+  }
+
+  MemoryReservation createReservation() {
+    return reservations.get();
   }
 
   @Override
@@ -53,9 +74,10 @@ final class IcebergLog implements TableLog {
     return format.loadTable().filter(snapshot::isStoredIn).isPresent();
   }
 
+  /** No reader can need a file that no snapshot has. */
   @Override
   public boolean hasAllTombstones() {
-    return false;
+    return true;
   }
 
   /** A catalog orders all commits, so none can be overwritten. */

@@ -4,8 +4,11 @@ import com.google.common.base.Suppliers;
 import dev.keelson.connectors.table.format.TableMetadata;
 import dev.keelson.connectors.table.format.TableSchema;
 import dev.keelson.protocol.plan.TableDefinition;
+import dev.keelson.spi.RowRules;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Supplier;
 import org.apache.iceberg.PartitionField;
@@ -13,16 +16,18 @@ import org.apache.iceberg.Schema;
 import org.apache.iceberg.types.Types;
 
 /** One of the schemas of a table, with the table's current partitioning and properties. */
-final class IcebergMetadata implements TableMetadata {
-  private final String tableUri;
+public final class IcebergMetadata implements TableMetadata {
+  private final String tableName;
+  private final org.apache.iceberg.TableMetadata table;
   private final Schema schema;
   private final Supplier<TableSchema> tableSchema;
   private final Supplier<IcebergCodec> codec;
 
-  IcebergMetadata(String tableUri, org.apache.iceberg.TableMetadata table, Schema schema) {
-    this.tableUri = tableUri;
+  IcebergMetadata(String tableName, org.apache.iceberg.TableMetadata table, Schema schema) {
+    this.tableName = tableName;
+    this.table = table;
     this.schema = schema;
-    IcebergTypes types = new IcebergTypes(tableUri);
+    IcebergTypes types = new IcebergTypes(tableName);
     tableSchema =
         Suppliers.memoize(
             () -> {
@@ -58,10 +63,26 @@ final class IcebergMetadata implements TableMetadata {
     return codec.get();
   }
 
-  /** No engine enforces the identifier fields, so a planner must not rely on them. */
   @Override
   public List<String> getPrimaryKey() {
-    return List.of();
+    return IcebergSchemas.getPrimaryKey(table, schema);
+  }
+
+  /** Its {@code changes} are those that no commit has applied. */
+  org.apache.iceberg.TableMetadata getTable() {
+    return table;
+  }
+
+  /** Returns the write defaults of format version 3. */
+  public RowRules describeDefaults() {
+    IcebergTypes types = new IcebergTypes(tableName);
+    Map<String, Supplier<String>> defaults = new HashMap<>();
+    for (Types.NestedField column : schema.columns()) {
+      if (column.writeDefault() != null) {
+        defaults.put(column.name(), () -> types.formatLiteral(column, column.writeDefault()));
+      }
+    }
+    return new RowRules(getSchema().getFields(), Map.of(), Map.of(), defaults);
   }
 
   @Override
@@ -74,8 +95,7 @@ final class IcebergMetadata implements TableMetadata {
     return true;
   }
 
+  /** The format has no conditions besides required fields. */
   @Override
-  public void checkRulesEnforced(TableDefinition table) {
-    throw IcebergErrors.createWriteError(tableUri);
-  }
+  public void checkRulesEnforced(TableDefinition definition) {}
 }

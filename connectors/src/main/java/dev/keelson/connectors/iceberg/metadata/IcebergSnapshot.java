@@ -1,5 +1,7 @@
 package dev.keelson.connectors.iceberg.metadata;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.FixedReservation;
 import dev.keelson.columnar.KeelsonException;
@@ -7,7 +9,6 @@ import dev.keelson.columnar.MemoryReservation;
 import dev.keelson.connectors.file.metadata.PartitionPaths;
 import dev.keelson.connectors.table.format.FileEntry;
 import dev.keelson.connectors.table.format.TableFile;
-import dev.keelson.connectors.table.format.TableMarkers;
 import dev.keelson.connectors.table.format.TableMetadata;
 import dev.keelson.connectors.table.format.TableSnapshot;
 import dev.keelson.connectors.table.format.TableTarget;
@@ -15,10 +16,19 @@ import dev.keelson.connectors.table.metadata.FingerprintMap;
 import dev.keelson.formats.RangeFilter;
 import dev.keelson.protocol.connector.TableWriteFormat;
 import dev.keelson.protocol.plan.TableCommand;
+import dev.keelson.protocol.plan.TableDefinition;
+import dev.keelson.protocol.plan.TableVersion;
 import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.HistoryEntry;
+import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.expressions.Expression;
@@ -84,7 +94,7 @@ final class IcebergSnapshot implements TableSnapshot {
       @Nullable Snapshot snapshot,
       Schema schema) {
     return new State(
-        table, snapshot, schema, new IcebergMetadata(format.getTableUri(), table, schema));
+        table, snapshot, schema, new IcebergMetadata(format.getTableName(), table, schema));
   }
 
   /** Returns whether {@code table} is this snapshot's table, and still has the snapshot. */
@@ -121,7 +131,7 @@ final class IcebergSnapshot implements TableSnapshot {
 
   @Override
   public IcebergMetadata getMetadata() {
-    return getState().metadata;
+    return state == null ? wrapMetadata(format.getStagedTable()) : state.metadata;
   }
 
   @Override
@@ -134,15 +144,7 @@ final class IcebergSnapshot implements TableSnapshot {
 
   @Override
   public void checkReadable() {
-    org.apache.iceberg.TableMetadata table = getState().table;
-    // The snapshots of version 1 have no sequence numbers.
-    if (table.formatVersion() != 2 && table.formatVersion() != 3) {
-      throw IcebergErrors.createFeatureError(
-          format.getTableUri(), "format version " + table.formatVersion());
-    }
-    if (!table.encryptionKeys().isEmpty()) {
-      throw IcebergErrors.createFeatureError(format.getTableUri(), "encryption");
-    }
+    IcebergErrors.checkReadable(format.getTableName(), getState().table);
     var _ = getCodec();
   }
 
@@ -175,11 +177,7 @@ final class IcebergSnapshot implements TableSnapshot {
   void scanFiles(Expression filter, Consumer<IcebergFile> output) {
     if (state != null && state.snapshot instanceof Snapshot snapshot) {
       IcebergCodec codec = state.metadata.getCodec();
-      new ManifestScanner(
-              format.getTableUri(),
-              new MetadataFiles(format.getStore()),
-              state.table.specsById(),
-              reservations)
+      createScanner(state)
           .forEachFile(
               snapshot,
               filter,
@@ -188,6 +186,31 @@ final class IcebergSnapshot implements TableSnapshot {
                       new IcebergFile(
                           codec, data, deletes, snapshot.timestampMillis(), true, true)));
     }
+  }
+
+  /** The snapshot's operation must be an append, to whose files no delete applies. */
+  void forEachAppendedFile(Consumer<IcebergFile> output) {
+    Snapshot snapshot = requireNonNull(getState().snapshot);
+    IcebergCodec codec = getMetadata().getCodec();
+    createScanner(getState())
+        .forEachAddedFile(
+            snapshot,
+            data ->
+                output.accept(
+                    new IcebergFile(
+                        codec, data, List.of(), snapshot.timestampMillis(), true, true)));
+  }
+
+  private ManifestScanner createScanner(State scanned) {
+    return new ManifestScanner(
+        format.getTableName(),
+        new MetadataFiles(format.getStore()),
+        scanned.table.specsById(),
+        reservations);
+  }
+
+  Optional<org.apache.iceberg.TableMetadata> findTable() {
+    return Optional.ofNullable(state).map(State::table);
   }
 
   /** No file is known without a storage request. */
@@ -201,42 +224,128 @@ final class IcebergSnapshot implements TableSnapshot {
 
   @Override
   public boolean allowsNewDeletionVectors() {
-    return false;
+    return state != null && state.table.formatVersion() >= 3;
+  }
+
+  /**
+   * A number above every sequence number is a snapshot id. A time selects by the snapshot log,
+   * which has the rollbacks.
+   */
+  @Override
+  public OptionalLong findRecordedVersion(TableVersion selector) {
+    org.apache.iceberg.TableMetadata table = getState().table;
+    Stream<Snapshot> matches;
+    if (!selector.hasNumber()) {
+      long timeMillis = Math.floorDiv(selector.getTimeMicros(), 1000);
+      List<HistoryEntry> earlier =
+          table.snapshotLog().stream()
+              .takeWhile(entry -> entry.timestampMillis() <= timeMillis)
+              .toList();
+      matches =
+          earlier.isEmpty() || earlier.size() == table.snapshotLog().size()
+              ? Stream.empty()
+              : Stream.ofNullable(table.snapshot(earlier.getLast().snapshotId()));
+    } else if (selector.getNumber() > table.lastSequenceNumber()) {
+      matches = Stream.ofNullable(table.snapshot(selector.getNumber()));
+    } else {
+      matches =
+          table.snapshots().stream()
+              .filter(snapshot -> snapshot.sequenceNumber() == selector.getNumber());
+    }
+    List<Snapshot> selected = matches.toList();
+    // All snapshots from before an upgrade to format version 2 have the sequence number 0.
+    if (selected.size() == 1
+        && table.snapshots().stream()
+                .filter(other -> other.sequenceNumber() == selected.getFirst().sequenceNumber())
+                .count()
+            > 1) {
+      throw IcebergErrors.createFeatureError(
+          format.getTableName(),
+          "several snapshots with the sequence number " + selected.getFirst().sequenceNumber());
+    }
+    return selected.stream().mapToLong(Snapshot::sequenceNumber).findFirst();
   }
 
   @Override
   public void checkWritable() {
-    throw IcebergErrors.createWriteError(format.getTableUri());
+    IcebergErrors.checkReadable(
+        format.getTableName(), findTable().orElseGet(format::getStagedTable));
   }
 
   @Override
-  public TableMarkers getMarkers() {
-    throw IcebergErrors.createWriteError(format.getTableUri());
+  public IcebergMarkers getMarkers() {
+    return new IcebergMarkers(
+        format.getDisplayName(),
+        findTable().orElse(null),
+        findTable().filter(format::mayHavePendingWrite).isPresent());
   }
 
+  /**
+   * Each data or delete file of any snapshot is a tombstone that never expires, even if it is also
+   * live.
+   */
   @Override
   public void forEachEntry(Consumer<FileEntry> output) {
-    throw IcebergErrors.createWriteError(format.getTableUri());
+    scanFiles(Expressions.alwaysTrue(), output::accept);
+    if (state != null) {
+      IcebergCodec codec = state.metadata.getCodec();
+      createScanner(state)
+          .forEachReferencedFile(
+              state.table.snapshots(),
+              file ->
+                  output.accept(
+                      new IcebergFile(
+                          codec,
+                          file instanceof DataFile data
+                              ? data
+                              : DataFiles.builder(PartitionSpec.unpartitioned())
+                                  .withPath(file.location())
+                                  .withFormat(file.format())
+                                  .withFileSizeInBytes(file.fileSizeInBytes())
+                                  .withRecordCount(0)
+                                  .build(),
+                          List.of(),
+                          Long.MAX_VALUE,
+                          false,
+                          true)));
+    }
   }
 
   @Override
   public TableWriteFormat createWriteFormat(TableMetadata metadata) {
-    throw IcebergErrors.createWriteError(format.getTableUri());
+    return ((IcebergMetadata) metadata).getCodec().createWriteFormat();
   }
 
   @Override
   public TableMetadata defineMetadata(TableTarget target, boolean isStream) {
-    throw IcebergErrors.createWriteError(format.getTableUri());
+    IcebergSchemas schemas = new IcebergSchemas(format.getTableName());
+    TableDefinition table = target.definition().getTable();
+    return wrapMetadata(
+        state == null
+            ? schemas.completeCreation(format.getStagedTable(), table)
+            : schemas.replaceDefinition(
+                state.table, table, format.getCatalogTable().getDeclaredProperties()));
   }
 
   @Override
   public TableMetadata alterMetadata(List<TableCommand> commands) {
-    throw IcebergErrors.createWriteError(format.getTableUri());
+    org.apache.iceberg.TableMetadata table = getState().table;
+    for (TableCommand command : commands) {
+      table =
+          new IcebergSchemas(format.getTableName()).applyCommand(table, command, format.getStore());
+    }
+    return wrapMetadata(table);
+  }
+
+  private IcebergMetadata wrapMetadata(org.apache.iceberg.TableMetadata table) {
+    IcebergMetadata metadata = new IcebergMetadata(format.getTableName(), table, table.schema());
+    var _ = metadata.getSchema();
+    return metadata;
   }
 
   @Override
   public TableMetadata restoreMetadata(
       TableSnapshot restored, Function<String, KeelsonException> errorFactory) {
-    throw IcebergErrors.createWriteError(format.getTableUri());
+    throw IcebergErrors.createWriteError(format.getTableName(), "RESTORE");
   }
 }

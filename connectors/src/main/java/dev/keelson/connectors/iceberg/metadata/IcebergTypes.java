@@ -1,5 +1,7 @@
 package dev.keelson.connectors.iceberg.metadata;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.keelson.columnar.ColumnValues;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.Field;
@@ -17,8 +19,8 @@ import org.apache.iceberg.util.ByteBuffers;
 import org.apache.iceberg.util.UUIDUtil;
 import org.jspecify.annotations.Nullable;
 
-/** Converts the types and values of the Iceberg table at {@code tableUri}. */
-record IcebergTypes(String tableUri) {
+/** Converts the types and values of the Iceberg table {@code tableName}. */
+record IcebergTypes(String tableName) {
   TableColumn convertColumn(Types.NestedField column) {
     return new TableColumn(
         convertId(column),
@@ -34,12 +36,12 @@ record IcebergTypes(String tableUri) {
     checkNames(children);
     if (field.initialDefault() != null && type.isNestedType()) {
       throw IcebergErrors.createFeatureError(
-          tableUri, "default value of the nested type of " + field.name());
+          tableName, "default value of the nested type of " + field.name());
     }
     for (Types.NestedField child : children) {
       if (child.initialDefault() != null) {
         throw IcebergErrors.createFeatureError(
-            tableUri, "default value of nested field %s.%s".formatted(field.name(), child.name()));
+            tableName, "default value of nested field %s.%s".formatted(field.name(), child.name()));
       }
     }
     List<Field> fields = children.stream().map(this::convertField).toList();
@@ -67,7 +69,7 @@ record IcebergTypes(String tableUri) {
           case MAP -> new DataType(TypeKind.MAP, 0, 0, fields);
           default ->
               throw IcebergErrors.createFeatureError(
-                  tableUri, "type %s of %s".formatted(type, field.name()));
+                  tableName, "type %s of %s".formatted(type, field.name()));
         });
   }
 
@@ -77,7 +79,7 @@ record IcebergTypes(String tableUri) {
     for (Types.NestedField field : fields) {
       if (!names.add(field.name())) {
         throw IcebergErrors.createFeatureError(
-            tableUri, "names that differ only in letter case, such as " + field.name());
+            tableName, "names that differ only in letter case, such as " + field.name());
       }
     }
   }
@@ -95,6 +97,18 @@ record IcebergTypes(String tableUri) {
       object = UUIDUtil.convert(bytes).toString();
     }
     return ColumnValues.getText(type, ColumnValues.createConstant(type, object, 1), 0);
+  }
+
+  /** Returns {@code value} of {@code column} as an SQL expression. */
+  String formatLiteral(Types.NestedField column, Object value) {
+    DataType type = convertField(column).type();
+    if (!column.type().isPrimitiveType() || type.kind() == TypeKind.VARBINARY) {
+      throw IcebergErrors.createWriteError(
+          tableName, "the nested or binary default value of " + column.name());
+    }
+    return "CAST('%s' AS %s)"
+        .formatted(
+            requireNonNull(formatValue(column.type(), type, value)).replace("'", "''"), type);
   }
 
   static List<Types.NestedField> listChildren(Type type) {

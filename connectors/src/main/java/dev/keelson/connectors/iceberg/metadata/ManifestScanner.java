@@ -3,6 +3,7 @@ package dev.keelson.connectors.iceberg.metadata;
 import com.google.common.collect.Streams;
 import dev.keelson.columnar.Cancellation;
 import dev.keelson.columnar.MemoryReservation;
+import dev.keelson.connectors.table.metadata.FingerprintMap;
 import dev.keelson.formats.io.ParallelRequests;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -10,6 +11,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -26,13 +28,14 @@ import org.apache.iceberg.ManifestReader;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.expressions.Expression;
+import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.expressions.ManifestEvaluator;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.util.ContentFileUtil;
 
 /** Lists the files of a snapshot in a fixed order, and retains only its delete files. */
 record ManifestScanner(
-    String tableUri,
+    String tableName,
     MetadataFiles files,
     Map<Integer, PartitionSpec> specsById,
     Supplier<MemoryReservation> reservations) {
@@ -69,11 +72,60 @@ record ManifestScanner(
     }
   }
 
+  /** Emits the data files that {@code snapshot} has added. */
+  void forEachAddedFile(Snapshot snapshot, Consumer<DataFile> output) {
+    readManifests(
+        listManifests(snapshot, Expressions.alwaysTrue()).stream()
+            .filter(
+                manifest ->
+                    manifest.content() == ManifestContent.DATA
+                        && manifest.hasAddedFiles()
+                        && Objects.equals(manifest.snapshotId(), snapshot.snapshotId()))
+            .toList(),
+        (manifest, io) -> ManifestFiles.read(manifest, io, specsById).select(DATA_COLUMNS),
+        file -> {
+          if (file.fileSequenceNumber() == snapshot.sequenceNumber()) {
+            output.accept(file);
+          }
+        });
+  }
+
+  /**
+   * Emits each data and delete file of {@code snapshots} at least once, and reads each manifest
+   * once.
+   */
+  void forEachReferencedFile(List<Snapshot> snapshots, Consumer<ContentFile<?>> output) {
+    try (FingerprintMap visitedManifests = new FingerprintMap(reservations.get(), 0)) {
+      for (Snapshot snapshot : snapshots) {
+        List<ManifestFile> manifests =
+            listManifests(snapshot, Expressions.alwaysTrue()).stream()
+                .filter(
+                    manifest ->
+                        !visitedManifests.containsKey(FingerprintMap.hashText(manifest.path())))
+                .toList();
+        manifests.forEach(
+            manifest -> visitedManifests.addKey(FingerprintMap.hashText(manifest.path())));
+        readManifests(
+            manifests.stream()
+                .filter(manifest -> manifest.content() == ManifestContent.DATA)
+                .toList(),
+            (manifest, io) -> ManifestFiles.read(manifest, io, specsById).select(DATA_COLUMNS),
+            output::accept);
+        readManifests(
+            manifests.stream()
+                .filter(manifest -> manifest.content() == ManifestContent.DELETES)
+                .toList(),
+            (manifest, io) -> ManifestFiles.readDeleteManifest(manifest, io, specsById),
+            output::accept);
+      }
+    }
+  }
+
   /** Returns the manifests whose partitions may match {@code filter}, oldest first. */
   private List<ManifestFile> listManifests(Snapshot snapshot, Expression filter) {
     String location = snapshot.manifestListLocation();
     if (location == null) {
-      throw IcebergErrors.createFeatureError(tableUri, "snapshot without a manifest list");
+      throw IcebergErrors.createFeatureError(tableName, "snapshot without a manifest list");
     }
     FileIO io = files.fetchAvroFile(location);
     Map<Integer, ManifestEvaluator> evaluatorsBySpecId = new HashMap<>();
@@ -137,10 +189,10 @@ record ManifestScanner(
     if (file.format() != FileFormat.PARQUET
         && !(file instanceof DeleteFile deletes && ContentFileUtil.isDV(deletes))) {
       throw IcebergErrors.createFeatureError(
-          tableUri, "%s files, such as %s".formatted(file.format(), file.location()));
+          tableName, "%s files, such as %s".formatted(file.format(), file.location()));
     }
     if (file.keyMetadata() != null) {
-      throw IcebergErrors.createFeatureError(tableUri, "encryption, as of " + file.location());
+      throw IcebergErrors.createFeatureError(tableName, "encryption, as of " + file.location());
     }
   }
 }

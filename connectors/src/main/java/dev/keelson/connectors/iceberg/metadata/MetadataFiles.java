@@ -14,6 +14,7 @@ import org.apache.avro.file.DataFileReader;
 import org.apache.avro.file.SeekableByteArrayInput;
 import org.apache.avro.generic.GenericDatumReader;
 import org.apache.iceberg.TableMetadataParser;
+import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.inmemory.InMemoryInputFile;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.io.InputFile;
@@ -32,6 +33,29 @@ public record MetadataFiles(ObjectStore store) {
     return location.startsWith("s3a:") || location.startsWith("s3n:")
         ? "s3" + location.substring("s3a".length())
         : location;
+  }
+
+  /** Returns {@code uri} with the scheme by which the table's other engines reach its bucket. */
+  static String formatLocation(String uri, String tableLocation) {
+    return tableLocation.matches("(?s)s3[an]:.*") && uri.startsWith("s3:")
+        ? tableLocation.substring(0, "s3a".length()) + uri.substring("s3".length())
+        : uri;
+  }
+
+  public static String getDataLocation(org.apache.iceberg.TableMetadata table) {
+    return getLocation(table, TableProperties.WRITE_DATA_LOCATION, "data");
+  }
+
+  public static String getMetadataLocation(org.apache.iceberg.TableMetadata table) {
+    return getLocation(table, TableProperties.WRITE_METADATA_LOCATION, "metadata");
+  }
+
+  private static String getLocation(
+      org.apache.iceberg.TableMetadata table, String property, String defaultDirectoryName) {
+    CharMatcher slash = CharMatcher.is('/');
+    return slash.trimTrailingFrom(
+        table.property(
+            property, slash.trimTrailingFrom(table.location()) + "/" + defaultDirectoryName));
   }
 
   /** Reads the {@code metadata.json} file at {@code location}. */
@@ -100,12 +124,12 @@ public record MetadataFiles(ObjectStore store) {
 
     @Override
     public OutputFile newOutputFile(String path) {
-      throw IcebergErrors.createWriteError(path);
+      throw new UnsupportedOperationException(location + " is read-only");
     }
 
     @Override
     public void deleteFile(String path) {
-      throw IcebergErrors.createWriteError(path);
+      throw new UnsupportedOperationException(location + " is read-only");
     }
 
     @Override

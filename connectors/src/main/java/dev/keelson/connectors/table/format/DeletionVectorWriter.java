@@ -10,8 +10,11 @@ import org.roaringbitmap.RoaringBitmap;
  * {@code deletion_vector_UUID.bin}, by which the cleanups recognize them.
  */
 public interface DeletionVectorWriter extends AutoCloseable {
-  /** Returns the vector of {@code positions}, which is durable after {@link #completeFiles}. */
-  DeletionVector addVector(RoaringBitmap positions);
+  /**
+   * Returns the vector of {@code positions} in the file {@code dataUri}, which is durable after
+   * {@link #completeFiles}.
+   */
+  DeletionVector addVector(String dataUri, RoaringBitmap positions);
 
   List<StagedFile> completeFiles();
 

@@ -42,6 +42,12 @@ public interface TableMarkers {
   void checkRetention();
 
   /**
+   * Throws {@code SINK_CONFLICT} if the marker of the owner of {@code commit} has outlasted a
+   * rollback that is no commit in the {@link TableHistory}.
+   */
+  default void checkMarkerInHistory(SinkCommit commit) {}
+
+  /**
    * Returns whether the table rejects each write that was sent with a token below {@code token}.
    */
   default boolean hasSeenToken(FencingToken token) {

@@ -4,7 +4,9 @@ import dev.keelson.columnar.KeelsonException;
 import dev.keelson.formats.RangeFilter;
 import dev.keelson.protocol.connector.TableWriteFormat;
 import dev.keelson.protocol.plan.TableCommand;
+import dev.keelson.protocol.plan.TableVersion;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -32,6 +34,14 @@ public interface TableSnapshot {
    */
   default boolean hasMetadataOfCommit() {
     return true;
+  }
+
+  /**
+   * Returns the version that {@code selector} stands for by the format's own records, such as an
+   * id. Without a result, the selector is a version, or a time in the {@link TableHistory}.
+   */
+  default OptionalLong findRecordedVersion(TableVersion selector) {
+    return OptionalLong.empty();
   }
 
   TableMarkers getMarkers();

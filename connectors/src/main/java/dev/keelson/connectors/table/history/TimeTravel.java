@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 
 /**
  * Finds an earlier version of a table.
@@ -26,14 +27,17 @@ public record TimeTravel(TableFormat format, TableSnapshot latest) {
 
   /** Loads {@code version} into a new log, and pins its files. */
   public TableSnapshot loadVersion(TableVersion version, ConnectorContext context) {
+    OptionalLong recordedNumber = latest.findRecordedVersion(version);
     long number =
-        version.hasNumber()
-            ? version.getNumber()
-            : findVersionAt(Math.floorDiv(version.getTimeMicros(), 1000));
+        recordedNumber.orElseGet(
+            () ->
+                version.hasNumber()
+                    ? version.getNumber()
+                    : findVersionAt(Math.floorDiv(version.getTimeMicros(), 1000)));
     if (number == latest.getVersion() && latest.hasMetadataOfCommit()) {
       return latest;
     }
-    if (number < 0 || number > latest.getVersion()) {
+    if (recordedNumber.isEmpty() && (number < 0 || number > latest.getVersion())) {
       throw createError(
           "has no version %d; its latest is %d".formatted(number, latest.getVersion()));
     }

@@ -65,7 +65,8 @@ record CopiedRows(List<FileSplit> inputs, List<StagedFile> outputs) {
       files.add(
           positions.isEmpty()
               ? file
-              : file.withDeletionVector(vectors.addVector(positions), output.getRowCount()));
+              : file.withDeletionVector(
+                  vectors.addVector(file.getUri(), positions), output.getRowCount()));
       firstRow += output.getRowCount();
     }
     return files;

@@ -39,7 +39,10 @@ final class PlannedFormatCheck {
           StagedFiles.parseFiles(commit.pendingWrites(), StagedFile.Content.TABLE_ROWS)) {
         addsRows |= !file.getHasRemainingRows();
         if (!file.getHasRemainingRows() && file.getStoredNamesHash() != storedNamesHash) {
-          throw createError(target, "a column that the job writes was renamed or replaced");
+          throw createError(
+              target,
+              (format.getMatchesFieldIds() ? "its partitioning was changed, or " : "")
+                  + "a column that the job writes was renamed or replaced");
         }
       }
     }

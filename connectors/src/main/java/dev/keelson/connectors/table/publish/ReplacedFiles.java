@@ -162,7 +162,15 @@ final class ReplacedFiles implements AutoCloseable {
   private HashCode computePartitionKey(List<PartitionValue> partitionValues) {
     Column[] values =
         partitionColumns.stream()
-            .map(column -> PartitionPaths.findConstant(partitionValues, column).orElseThrow())
+            .map(
+                column ->
+                    PartitionPaths.findConstant(partitionValues, column)
+                        .orElseThrow(
+                            () ->
+                                new KeelsonException(
+                                    ErrorCode.UNSUPPORTED,
+                                    "INSERT OVERWRITE replaces partitions, but %s has a file from before it was partitioned by %s; use INSERT INTO ... REPLACE WHERE"
+                                        .formatted(target.getDisplayName(), column.name()))))
             .toArray(Column[]::new);
     return Hashing.murmur3_128()
         .hashBytes(

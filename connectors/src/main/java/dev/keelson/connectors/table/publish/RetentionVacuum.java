@@ -82,6 +82,9 @@ final class RetentionVacuum {
 
   /** Returns whether a file has expired. */
   boolean deleteExpiredFiles(TableLog log) {
+    if (cutoffMillis == Long.MIN_VALUE && supersededCutoffMillis == Long.MIN_VALUE) {
+      return false;
+    }
     TableSnapshot snapshot = log.getSnapshot();
     AtomicBoolean hasExpiredFiles = new AtomicBoolean();
     snapshot.forEachEntry(entry -> hasExpiredFiles.compareAndSet(false, isExpired(entry)));

@@ -55,6 +55,7 @@ final class RollbackDetector {
     if (!commit.isStream() || commit.sequenceNumber() <= 1) {
       return;
     }
+    log.getSnapshot().getMarkers().checkMarkerInHistory(commit);
     checkChanges(commit, listChanges(commit));
   }
 

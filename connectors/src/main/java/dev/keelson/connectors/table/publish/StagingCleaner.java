@@ -58,7 +58,8 @@ final class StagingCleaner implements AutoCloseable {
         deleteChangeFiles(decidedWrites);
       }
     } catch (KeelsonException e) {
-      if (e.getErrorCode() != ErrorCode.UNSUPPORTED) {
+      if (e.getErrorCode() != ErrorCode.UNSUPPORTED
+          && e.getErrorCode() != ErrorCode.SINK_CONFLICT) {
         throw e;
       }
       LOGGER.warn("Leaving the files in {}: {}", stagingUri, e.getMessage());

@@ -103,7 +103,8 @@ public final class FileEditor implements AutoCloseable {
             change
                 .setRowCount(file.rowCount())
                 .setAddedVector(
-                    vectors.addVector(RoaringBitmap.flip(remaining, 0L, file.rowCount())));
+                    vectors.addVector(
+                        removal.file.getUri(), RoaringBitmap.flip(remaining, 0L, file.rowCount())));
           }
           changes.add(change.build());
         });

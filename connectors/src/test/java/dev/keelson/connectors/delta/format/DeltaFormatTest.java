@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.MoreFiles;
 import dev.keelson.connectors.delta.metadata.DeltaLogFiles;
+import dev.keelson.connectors.table.format.FileEntry;
 import dev.keelson.connectors.table.format.TableFile;
 import dev.keelson.connectors.table.format.TableFormat;
 import dev.keelson.connectors.table.format.TableFormatContract;
@@ -13,6 +14,8 @@ import dev.keelson.storage.ObjectUris;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.roaringbitmap.RoaringBitmap;
@@ -59,5 +62,34 @@ final class DeltaFormatTest extends TableFormatContract {
   private Path getCommitPath(long version) {
     return ObjectUris.toPath(
         DeltaLogFiles.ofTable(format.getStore(), format.getTableUri()).getCommitUri(version));
+  }
+
+  @Test
+  void keepsPinnedHistoryAndDropsOnlyExpiredTombstones() {
+    createTable();
+    TableFile expiredFile = stageFile(1);
+    TableFile retainedFile = stageFile(2);
+    commitUpdates(
+        new TableUpdate.AddFile(expiredFile, true), new TableUpdate.AddFile(retainedFile, true));
+    commitUpdates(new TableUpdate.RemoveFile(expiredFile, true, false));
+    long pinnedVersion = log.getSnapshot().getVersion();
+    commitUpdates(new TableUpdate.RemoveFile(retainedFile, true, true));
+
+    writer.compactLog(entry -> entry.getUri().equals(expiredFile.getUri()));
+    writer.expireHistory(0, false);
+    log.clearSnapshot();
+
+    List<FileEntry> entries = new ArrayList<>();
+    log.refreshSnapshot().forEachEntry(entries::add);
+    assertThat(entries)
+        .singleElement()
+        .satisfies(
+            entry -> {
+              assertThat(entry.getUri()).isEqualTo(retainedFile.getUri());
+              assertThat(entry.isAdd()).isFalse();
+              assertThat(entry.isSuperseded()).isTrue();
+              assertThat(entry.getDeletionMillis()).isLessThanOrEqualTo(System.currentTimeMillis());
+            });
+    assertThat(readIds(log.loadVersion(pinnedVersion).orElseThrow())).containsExactly(2L);
   }
 }

@@ -36,6 +36,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -52,6 +53,7 @@ import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.io.InputFile;
 import org.apache.iceberg.io.LocationProvider;
 import org.apache.iceberg.io.OutputFile;
+import org.apache.iceberg.rest.requests.UpdateTableRequest;
 import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
@@ -68,20 +70,8 @@ abstract class IcebergTableFixture {
   @BeforeEach
   final void defineTable() {
     catalogName = "lake" + UUID.randomUUID().toString().replace("-", "");
-    Map.of(
-            "",
-            "org.apache.iceberg.spark.SparkCatalog",
-            ".type",
-            "hadoop",
-            ".warehouse",
-            directory.toString(),
-            ".cache-enabled",
-            "false")
-        .forEach(
-            (suffix, value) ->
-                runSpark("SET `spark.sql.catalog.$c%s`=%s".formatted(suffix, value)));
-    // With its cache of delete files, Spark returns rows again that it has omitted before.
-    runSpark("SET `spark.sql.iceberg.executor-cache.enabled`=false");
+    SparkSql.defineIcebergCatalog(
+        catalogName, Map.of("type", "hadoop", "warehouse", directory.toString()));
     tableDirectory = directory.resolve("db/t");
     context =
         new ConnectorContext(
@@ -90,9 +80,45 @@ abstract class IcebergTableFixture {
     format = createFormat(() -> Optional.ofNullable(new LocalOperations().current()));
   }
 
-  private IcebergFormat createFormat(IcebergFormat.TableLoader loader) {
+  private IcebergFormat createFormat(Supplier<Optional<org.apache.iceberg.TableMetadata>> loader) {
     return new IcebergFormat(
-        context, new TableOptions(definition, context), context.objectStore(), loader);
+        context,
+        new TableOptions(definition, context),
+        context.objectStore(),
+        new ReadOnlyTable(loader));
+  }
+
+  private record ReadOnlyTable(Supplier<Optional<org.apache.iceberg.TableMetadata>> loader)
+      implements CatalogTable {
+    @Override
+    public String getName() {
+      return "db.t";
+    }
+
+    @Override
+    public String getMetadataDirectoryUri() {
+      throw new AssertionError("A reader has probed the write access");
+    }
+
+    @Override
+    public Optional<org.apache.iceberg.TableMetadata> loadTable() {
+      return loader.get();
+    }
+
+    @Override
+    public Optional<org.apache.iceberg.TableMetadata> findStagedTable() {
+      return Optional.empty();
+    }
+
+    @Override
+    public Map<String, String> getDeclaredProperties() {
+      return Map.of();
+    }
+
+    @Override
+    public Optional<org.apache.iceberg.TableMetadata> tryCommit(UpdateTableRequest request) {
+      throw new AssertionError("A reader has committed");
+    }
   }
 
   /** {@code $t} stands for the table, and {@code $c} for its catalog. */

@@ -59,6 +59,12 @@ public abstract class TableFormatContract {
           new Field("id", DataType.BIGINT),
           new Field("region", DataType.BIGINT),
           new Field("note", DataType.VARCHAR));
+  protected static final TableDefinition DECLARATION =
+      TestTables.defineTable(COLUMNS).toBuilder()
+          .addPartitionColumns("region")
+          .addPrimaryKey("id")
+          .addNotNullColumns("id")
+          .build();
   private static final int IDS_PER_REGION = 100;
   private static final FencingToken TOKEN = new FencingToken("cluster", 3, 2);
 
@@ -67,7 +73,7 @@ public abstract class TableFormatContract {
   protected TableFormat format;
   protected TableLog log;
   private TableTarget target;
-  private LogWriter writer;
+  protected LogWriter writer;
 
   /**
    * Returns the options of an absent table that will allow deletion vectors and keep no history.
@@ -79,18 +85,25 @@ public abstract class TableFormatContract {
   /** Deletes the table, so that the same options describe an absent one again. */
   protected abstract void dropTable() throws IOException;
 
+  /** Removes the commits before the latest one. */
+  protected void expireHistory() {
+    writer.compactLog(_ -> false);
+    writer.expireHistory(Long.MAX_VALUE, false);
+  }
+
+  /**
+   * Returns whether a removed file can be added again, so that a commit can reverse a compaction.
+   */
+  protected boolean tracksSupersededFiles() {
+    return true;
+  }
+
   @BeforeEach
   final void openTable() {
     context =
         new ConnectorContext(
             new ObjectStores(Map.of()), ObjectUris.toUri(directory.resolve("storage")), Map.of());
-    TableDefinition table =
-        TestTables.defineTable(COLUMNS).toBuilder()
-            .putAllOptions(defineOptions())
-            .addPartitionColumns("region")
-            .addPrimaryKey("id")
-            .addNotNullColumns("id")
-            .build();
+    TableDefinition table = DECLARATION.toBuilder().putAllOptions(defineOptions()).build();
     format = createFormat(new TableOptions(table, context));
     target =
         TableTarget.createTarget(
@@ -215,8 +228,7 @@ public abstract class TableFormatContract {
         new TableUpdate.RecordVersion(batchCommit));
     long batchVersion = log.getSnapshot().getVersion();
     commitUpdates();
-    writer.compactLog(_ -> false);
-    writer.expireHistory(Long.MAX_VALUE, false);
+    expireHistory();
     log.clearSnapshot();
 
     TableMarkers markers = log.refreshSnapshot().getMarkers();
@@ -250,35 +262,6 @@ public abstract class TableFormatContract {
     assertThat(markers.getStreamOwnerIds()).isEmpty();
     assertThat(markers.getMarker(commit).sequenceNumber()).isZero();
     assertThat(markers.hasApplied(commit)).isTrue();
-  }
-
-  @Test
-  final void keepsPinnedHistoryAndDropsOnlyExpiredTombstones() {
-    createTable();
-    TableFile expiredFile = stageFile(1);
-    TableFile retainedFile = stageFile(2);
-    commitUpdates(
-        new TableUpdate.AddFile(expiredFile, true), new TableUpdate.AddFile(retainedFile, true));
-    commitUpdates(new TableUpdate.RemoveFile(expiredFile, true, false));
-    long pinnedVersion = log.getSnapshot().getVersion();
-    commitUpdates(new TableUpdate.RemoveFile(retainedFile, true, true));
-
-    writer.compactLog(entry -> entry.getUri().equals(expiredFile.getUri()));
-    writer.expireHistory(0, false);
-    log.clearSnapshot();
-
-    List<FileEntry> entries = new ArrayList<>();
-    log.refreshSnapshot().forEachEntry(entries::add);
-    assertThat(entries)
-        .singleElement()
-        .satisfies(
-            entry -> {
-              assertThat(entry.getUri()).isEqualTo(retainedFile.getUri());
-              assertThat(entry.isAdd()).isFalse();
-              assertThat(entry.isSuperseded()).isTrue();
-              assertThat(entry.getDeletionMillis()).isLessThanOrEqualTo(System.currentTimeMillis());
-            });
-    assertThat(readIds(log.loadVersion(pinnedVersion).orElseThrow())).containsExactly(2L);
   }
 
   @Test
@@ -430,7 +413,7 @@ public abstract class TableFormatContract {
     }
     CommitSummary summary = readLastCommit().summarize();
     assertThat(summary.changesData()).isEqualTo(!isCopy);
-    assertThat(summary.isStreamCompaction()).isEqualTo(isCopy);
+    assertThat(summary.isStreamCompaction()).isEqualTo(isCopy && tracksSupersededFiles());
     assertThat(summary.isBlindAppend()).isFalse();
   }
 
@@ -442,7 +425,7 @@ public abstract class TableFormatContract {
 
   protected final TableFile deletePositions(TableFile file, RoaringBitmap positions) {
     try (DeletionVectorWriter vectors = format.createVectorWriter(target.getStagingUri("job"))) {
-      DeletionVector vector = vectors.addVector(positions);
+      DeletionVector vector = vectors.addVector(file.getUri(), positions);
       assertThat(vectors.completeFiles()).hasSize(1);
       return file.withDeletionVector(vector, file.findRowCount().orElseThrow());
     }
@@ -538,7 +521,7 @@ public abstract class TableFormatContract {
     return rows;
   }
 
-  private List<Long> readIds(TableSnapshot snapshot) {
+  protected final List<Long> readIds(TableSnapshot snapshot) {
     return readRows(snapshot).stream().map(row -> (Long) row.getFirst()).sorted().toList();
   }
 }
