@@ -34,12 +34,31 @@ A failure of a backfill for lack of resources or in an outage hands the range to
 
 ## Results
 
-One run each on 3 busy cores, with 2 workers of 3 slots and 40 million rows. Every result equals DuckDB's.
+All runs had 2 workers of 3 slots on 3 cores of an overloaded machine, and every result equals DuckDB's. The former release had its start-up caches, and the new build did not.
+The aggregate has a tenth as many groups as rows. The join has a second table of that size, and 13 groups. Each cell has the seconds of every run, and the two builds alternated at 12 and 1.2 million rows.
 
-| View | Its query as a batch job | Fill before | Fill as a backfill |
-|---|---|---|---|
-| 4 million groups | 3.1 to 3.7 s | 101.7 s | 11.1 s |
-| A join with 4 million rows, into 13 groups | 1.4 to 2.0 s | 53.3 s | 9.2 s |
+| View | Rows | Its query as a batch job | Fill before | Fill as a backfill |
+|---|---|---|---|---|
+| Aggregate | 40 million | 3.1 to 3.7 | 101.7 | 11.1, 11.1 |
+| Join | 40 million | 1.4 to 2.0 | 53.3 | 9.5, 9.2 |
+| Aggregate, skewed | 12 million | 3.2 to 7.3 | 58.5, 40.2 | 13.3, 12.5, 9.9 |
+| Join, skewed | 12 million | 1.2 to 2.7 | 42.3, 24.4 | 9.0, 6.2, 6.1 |
+| 97 groups | 12 million | 0.4 to 0.7 | 1.4, 0.8 | 1.4, 1.1, 0.9 |
+| Aggregate, skewed | 1.2 million | 0.4 to 1.1 | 1.3, 0.9 | 2.3, 1.1, 1.2 |
+| Join, skewed | 1.2 million | 0.3 to 1.8 | 2.4, 1.4 | 2.8, 1.4, 1.5 |
+| 97 groups | 1.2 million | 0.3 to 0.4 | 0.5, 0.4 | 1.0, 0.6, 0.8 |
+
+At 12 and 40 million rows, a fill takes 2.0 to 5.5 times as long as the query in the same run. Just above the threshold it gains nothing and costs about 0.2 s, so 8 MiB may be the better default.
+The first refresh after a fill, of 10,000 rows, takes as long as before. A catch-up was tested but not timed, and neither was a fill on many workers.
+
+| Seconds of one fill of 40 million rows | Aggregate | Join |
+|---|---|---|
+| Submission | 0.4 | 0.1 |
+| Reading and shuffling | 2.5 | 1.4 |
+| The stateful stage | 5.2 | 7.3 |
+| Later stages, the restore, and the publication | 3.0 | 0.4 |
+
+The cores were busy for over 80% of that time. No method has more than 7% of the samples. On one of the two workers, the JIT compilers took 9 s and the collector's pauses 2.3 s during the aggregate's fill, so a warm and idle machine should be measured next.
 
 ## Wrong guesses
 
@@ -53,3 +72,4 @@ One run each on 3 busy cores, with 2 workers of 3 slots and 40 million rows. Eve
 3. A stream task restores one file per batch task and store, and merges them in the background. A backfill from existing state also lists each old file once per task; the leader could join those ranges again.
 4. A running job stops its tasks during a backfill, which also waits for its resource group's admission. Small changes of other inputs wait with it.
 5. The shuffle already orders rows by key group, so `BackfillInput` could read partition by partition instead of dividing the rows again (11% of the samples of the aggregate's fill).
+6. `BackfillTest` and the history check cover backfills on real processes. The leader's simulations do not enable them yet.

@@ -37,6 +37,19 @@ One task in one process after 4 million events, in CPU time of the task's thread
 | `SUM` and `MAX` over updated rows, 10 groups | 880 to 1,090 ms | 26 to 45 ms | 14.6 s | 16.4 s |
 | Running `SUM`, 1,000 keys | 890 to 1,090 ms | 64 to 125 ms | 15.3 s | 13.8 s |
 
+On a cluster of one worker, which shared 3 overloaded cores with Kafka and PostgreSQL, each query read 20 million events and then 1,000 events/s. These are single runs, and the finished ones equal DuckDB's results.
+They precede the faster sort of the changes, and the former release was not run beside them.
+
+| Query | The backlog | Cores at 1,000 events/s | Greatest lag |
+|---|---|---|---|
+| `SUM` of BIGINT over updated rows, which needs no tree | 43 s | 0.57 | 0.8 s |
+| Running `SUM` | 37 s | 0.78 | 0.8 s |
+| `PERCENTILE_DISC` | 59 s | 0.56 | 1.1 s |
+| `SUM` and `MAX` over updated rows | 14 million events after 120 s | Not reached | Not reached |
+
+The last backlog is a miss, and may be a regression: the former operator read it within 70 s on a less loaded machine. In one process with 12 million events, neither version finished within 100 s,
+and 47% of the new version's samples were rewrites of pages.
+
 ## Wrong guesses
 
 - The first version wrote each page by itself. With the tiny stores of the tests, that was a file per page, so writes are now collected for all keys of a change.
@@ -44,7 +57,7 @@ One task in one process after 4 million events, in CPU time of the task's thread
 
 ## What is left
 
-1. A change at a random position rewrites a leaf, which costs about 15 µs and 1 KB. A large backlog of random values therefore rewrites most leaves at each checkpoint, and is no faster than before. Aggregates without a percentile could append their insertions and look up only deletions.
+1. A change at a random position rewrites a leaf, about 1 KB for narrow rows. A large backlog of random values therefore rewrites most leaves at each checkpoint, and is at best as fast as before. Time both versions on an idle machine first. Aggregates without a percentile could append their insertions and look up only deletions.
 2. Pages are read one at a time. After a restore on another worker, each is a request to storage until its file is downloaded.
 3. A bounded frame is evaluated in full, although the tree could aggregate it in logarithmic time.
 4. `DENSE_RANK`, `IGNORE NULLS` in `LAG`, `GROUPS` frames, offsets in months, frames to `UNBOUNDED FOLLOWING`, `MODE`, `MAX_BY`, and comparisons with a scalar subquery still read all rows of the key.
