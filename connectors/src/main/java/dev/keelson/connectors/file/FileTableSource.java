@@ -1,5 +1,8 @@
 package dev.keelson.connectors.file;
 
+import dev.keelson.spi.read.FieldPath;
+import java.util.Set;
+import java.util.HashSet;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.ImmutableIntArray;
@@ -357,10 +360,12 @@ public final class FileTableSource implements TableSource.Bounded {
                 .mapToObj(
                     index -> PartitionPaths.findConstant(partitionValues, getColumns().get(index)))
                 .toList();
+        Set<FieldPath> unreadFields = ScanConsumer.getUnreadFields(output);
         storedRows.readNextSplit(
-            partitionValues.isEmpty()
+            partitionValues.isEmpty() && unreadFields.isEmpty()
                 ? output
-                : createStoredRowConsumer(ScanConsumer.fromConsumer(output), constants));
+                : createStoredRowConsumer(
+                    ScanConsumer.fromConsumer(output), constants, renameColumns(unreadFields, split)));
         ObjectMetadata file = DataFile.ofSplit(split).object();
         if (split.hasExpectedUnits() && !file.equals(verifiedFile)) {
           // The read has cached the file's metadata.
@@ -549,7 +554,7 @@ public final class FileTableSource implements TableSource.Bounded {
 
   /** Returns a consumer of the columns that are not {@code constants}, with their filters. */
   private static ScanConsumer createStoredRowConsumer(
-      ScanConsumer output, List<Optional<Column>> constants) {
+      ScanConsumer output, List<Optional<Column>> constants, Set<FieldPath> unreadFields) {
     List<Integer> storedIndexes =
         IntStream.range(0, constants.size())
             .filter(index -> constants.get(index).isEmpty())
@@ -568,7 +573,23 @@ public final class FileTableSource implements TableSource.Bounded {
         output.retainsBatches(),
         filters,
         output.droppedRowListener(),
-        output.unreadFields());
+        unreadFields);
+  }
+
+  /** Returns {@code fields} with the names that their columns have in the file of {@code split}. */
+  private Set<FieldPath> renameColumns(Set<FieldPath> fields, FileSplit split) {
+    if (fields.isEmpty()) {
+      return fields;
+    }
+    DataFile file = DataFile.ofSplit(split);
+    Set<FieldPath> renamed = new HashSet<>();
+    for (Field column : getColumns()) {
+      fields.stream()
+          .filter(field -> field.columnName().equals(column.name()))
+          .map(field -> new FieldPath(file.columnMapping().renameColumn(column).name(), field.fieldIndexes()))
+          .forEach(renamed::add);
+    }
+    return renamed;
   }
 
   private static RowBatch addConstants(RowBatch batch, List<Optional<Column>> constants) {

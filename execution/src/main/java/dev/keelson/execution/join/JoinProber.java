@@ -1,5 +1,6 @@
 package dev.keelson.execution.join;
 
+import dev.keelson.spi.read.ReaderWarnings;
 import dev.keelson.columnar.ArrayArena;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.Column;
@@ -25,6 +26,11 @@ final class JoinProber {
   /** Testing the pairs of a shorter range takes less time than skipping those that cannot match. */
   private static final int MIN_SKIPPED_RANGE_LENGTH = 12;
 
+  /** A task warns once it has rejected this many pairs, and this many per row of input or output. */
+  private static final long MIN_REPORTED_PAIR_COUNT = 20_000_000;
+
+  private static final long MIN_REPORTED_PAIRS_PER_ROW = 200;
+
   private final JoinSchema schema;
   private final JoinTable table;
   private final GroupFinder finder;
@@ -41,6 +47,8 @@ final class JoinProber {
 
   private final ArrayArena candidateArena;
   private int remainingUnfilteredBatchCount;
+  private long rejectedPairCount;
+  private long probeAndMatchCount;
   private int[] groupIndexes = new int[0];
   private boolean[] isProbeRowMatched = new boolean[0];
   private int[] buildStarts = new int[0];
@@ -202,6 +210,7 @@ final class JoinProber {
   void emitMatches(RowBatch probe, boolean[] isMatched) {
     findGroups(probe);
     findBuildRanges(probe.getRowCount());
+    probeAndMatchCount += probe.getRowCount();
     if (intervalSearcher != null) {
       intervalSearcher.narrowRanges(probe, buildStarts, buildEnds);
     }
@@ -339,12 +348,26 @@ final class JoinProber {
       intervals.convertToRows(buildRows, candidateCount);
     }
     int pairCount = applyResidualFilter(probe, candidateCount);
+    countPairs(candidateCount, pairCount);
     markBuildRows(buildRows, pairCount);
     if (schema.type != JoinNode.Type.INNER || schema.unmatchedRowListener != null) {
       pairCount = markProbeRows(pairCount, isMatched);
     }
     if (schema.type != JoinNode.Type.ANTI) {
       emitPairs(probe, probeRows, buildRows, pairCount, false);
+    }
+  }
+
+  private void countPairs(int testedCount, int matchCount) {
+    rejectedPairCount += testedCount - matchCount;
+    probeAndMatchCount += matchCount;
+    if (rejectedPairCount > MIN_REPORTED_PAIR_COUNT
+        && rejectedPairCount / MIN_REPORTED_PAIRS_PER_ROW > probeAndMatchCount + table.getRowCount()) {
+      ReaderWarnings.reportWarning(
+          ("A join with %d equality keys tests over %d pairs of rows for each row that it reads or emits, so its time grows quadratically. "
+                  + "Add an equality or a range between its inputs to its condition; EXPLAIN ANALYZE shows the time of each join")
+              .formatted(schema.probe.keyColumns.length, MIN_REPORTED_PAIRS_PER_ROW));
+      rejectedPairCount = Long.MIN_VALUE;
     }
   }
 

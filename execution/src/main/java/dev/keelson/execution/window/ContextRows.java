@@ -1,5 +1,7 @@
 package dev.keelson.execution.window;
 
+import java.util.TreeSet;
+import java.util.Set;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.ColumnBuilder;
@@ -51,6 +53,7 @@ final class ContextRows {
     // The accumulators have the rows between summaryEdge and summaryBoundary. The loop moves away
     // from the partition's edge, so it adds each row once.
     List<Accumulator> accumulators = List.of();
+    List<DistantRowFinder> finders = List.of();
     int summaryEdge = -1;
     int summaryBoundary = -1;
     for (int step = 0; step < boundaryRows.length; step++) {
@@ -64,13 +67,29 @@ final class ContextRows {
         accumulators =
             window.getSummariesList().stream().map(Accumulators::createAccumulator).toList();
         accumulators.forEach(accumulator -> accumulator.ensureCapacity(1));
+        finders =
+            window.getDistantRowsList().stream()
+                .filter(selection -> selection.getIsPreceding() == isPreceding)
+                .map(selection -> new DistantRowFinder(selection, rows))
+                .toList();
         summaryEdge = partitionEdges[boundary];
         summaryBoundary = summaryEdge;
       }
       addRows(accumulators, Math.min(summaryBoundary, row), Math.max(summaryBoundary, row));
+      Set<Integer> distantRows = new TreeSet<>();
+      for (DistantRowFinder finder : finders) {
+        distantRows.addAll(
+            finder.addRows(Math.min(summaryBoundary, row), Math.max(summaryBoundary, row)));
+      }
       summaryBoundary = row;
-      RowBatch copies = rows.readRange(allColumns, isPreceding ? row - count : row, count);
-      appendRows(copies, accumulators, side, isPreceding ? boundary + 1 : boundary);
+      int start = isPreceding ? row - count : row;
+      int rangeIndex = isPreceding ? boundary + 1 : boundary;
+      appendRows(rows.readRange(allColumns, start, count), accumulators, true, side, rangeIndex);
+      for (int distantRow : distantRows) {
+        if (distantRow < start || distantRow >= start + count) {
+          appendRows(rows.readRange(allColumns, distantRow, 1), accumulators, false, side, rangeIndex);
+        }
+      }
     }
     if (!builder.isEmpty()) {
       output.addBatch(builder.build());
@@ -91,13 +110,15 @@ final class ContextRows {
   }
 
   private void appendRows(
-      RowBatch copies, List<Accumulator> accumulators, int side, int rangeIndex) {
+      RowBatch copies, List<Accumulator> accumulators, boolean hasSummaries, int side, int rangeIndex) {
     int count = copies.getRowCount();
     List<Column> columns = new ArrayList<>(copies.getColumns());
     for (int index = 0; index < accumulators.size(); index++) {
       Column result = accumulators.get(index).gatherResults(new int[] {0}, 1);
       ColumnBuilder summary = ColumnBuilder.create(result.getLayout(), count);
-      summary.appendRow(result, 0);
+      if (hasSummaries) {
+        summary.appendRow(result, 0);
+      }
       while (summary.getRowCount() < count) {
         summary.appendNull();
       }

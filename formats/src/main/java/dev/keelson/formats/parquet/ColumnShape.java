@@ -1,5 +1,7 @@
 package dev.keelson.formats.parquet;
 
+import dev.keelson.spi.read.FieldPath;
+import java.util.Set;
 import com.google.common.collect.Lists;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
@@ -31,6 +33,27 @@ record ColumnShape(
 
   boolean isLeaf() {
     return components.isEmpty();
+  }
+
+  /**
+   * Returns the shape without the {@code unreadFields} below {@code path}, which then are NULL. A
+   * ROW that would have no stored field keeps all, because their levels show where it is NULL.
+   */
+  ColumnShape omitFields(FieldPath path, Set<FieldPath> unreadFields) {
+    if (type.kind() != TypeKind.ROW || unreadFields.isEmpty() || hasRowWithoutFields()) {
+      return this;
+    }
+    List<Optional<ColumnShape>> remaining = new ArrayList<>();
+    for (Optional<ColumnShape> component : components) {
+      FieldPath field = path.appendIndex(remaining.size());
+      remaining.add(
+          component
+              .filter(_ -> !unreadFields.contains(field))
+              .map(shape -> shape.omitFields(field, unreadFields)));
+    }
+    return remaining.stream().allMatch(Optional::isEmpty)
+        ? this
+        : new ColumnShape(type, node, definitionLevel, remaining);
   }
 
   /** Returns whether one of the ROW types has none of its declared fields in the file. */

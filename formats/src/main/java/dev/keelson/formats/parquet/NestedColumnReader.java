@@ -1,5 +1,6 @@
 package dev.keelson.formats.parquet;
 
+import dev.keelson.columnar.ValueOrder;
 import dev.keelson.columnar.ArrayArena;
 import dev.keelson.columnar.ByteWriter;
 import dev.keelson.columnar.BytesColumnBuilder;
@@ -23,6 +24,9 @@ final class NestedColumnReader implements ColumnReader {
   private final List<@Nullable NestedColumnReader> components = new ArrayList<>();
   private final List<LeafCursor> leaves = new ArrayList<>();
   private final ByteWriter content = new ByteWriter(0);
+
+  /** For a MAP, the offsets in {@link #content} at which its keys and values start and end. */
+  private int[] entryOffsets = new int[16];
 
   NestedColumnReader(ColumnShape shape, Function<ColumnShape, ChunkReader> chunkOpener) {
     this.shape = shape;
@@ -68,7 +72,9 @@ final class NestedColumnReader implements ColumnReader {
       return true;
     }
     do {
-      components.forEach(component -> copyComponent(component, content));
+      for (int index = 0; index < components.size(); index++) {
+        copyComponent(components.get(index), content);
+      }
     } while (shape.type().kind() == TypeKind.ARRAY && hasNextElement(firstLeaf));
     if (components.size() > shape.type().fields().size()) {
       // Each declared field is a NULL of one byte, and the stored field after them is dropped.
@@ -78,26 +84,50 @@ final class NestedColumnReader implements ColumnReader {
   }
 
   private void readMapEntries(LeafCursor firstLeaf) {
-    Map<byte[], byte[]> entries = new TreeMap<>(Arrays::compareUnsigned);
+    int entryCount = 0;
+    boolean isSorted = true;
     do {
-      entries.put(readComponent(components.getFirst()), readComponent(components.getLast()));
+      if (entryOffsets.length < 2 * entryCount + 3) {
+        entryOffsets = Arrays.copyOf(entryOffsets, 2 * entryOffsets.length);
+      }
+      int index = 2 * entryCount++;
+      copyComponent(components.getFirst(), content);
+      entryOffsets[index + 1] = content.getSize();
+      copyComponent(components.getLast(), content);
+      entryOffsets[index + 2] = content.getSize();
+      isSorted = isSorted && (index == 0 || compareKeys(index - 2, index) < 0);
     } while (hasNextElement(firstLeaf));
-    entries.forEach(
-        (key, value) -> {
-          content.writeBytes(key, 0, key.length);
-          content.writeBytes(value, 0, value.length);
-        });
+    if (!isSorted) {
+      sortEntries(entryCount);
+    }
+  }
+
+  private int compareKeys(int leftIndex, int rightIndex) {
+    byte[] bytes = content.getArray();
+    return ValueOrder.compareBytes(
+        bytes,
+        entryOffsets[leftIndex],
+        entryOffsets[leftIndex + 1],
+        bytes,
+        entryOffsets[rightIndex],
+        entryOffsets[rightIndex + 1]);
+  }
+
+  /** Of the entries with one key, the last remains. */
+  private void sortEntries(int entryCount) {
+    Map<Integer, Integer> indexesByKey = new TreeMap<>(this::compareKeys);
+    for (int index = 0; index < 2 * entryCount; index += 2) {
+      indexesByKey.put(index, index);
+    }
+    byte[] unsorted = content.toByteArray();
+    content.setSize(0);
+    for (int index : indexesByKey.values()) {
+      content.writeBytes(unsorted, entryOffsets[index], entryOffsets[index + 2] - entryOffsets[index]);
+    }
   }
 
   private boolean hasNextElement(LeafCursor leaf) {
     return leaf.peekRepetitionLevel() >= shape.node().repetitionLevel();
-  }
-
-  private byte[] readComponent(@Nullable NestedColumnReader component) {
-    copyComponent(component, content);
-    byte[] bytes = content.toByteArray();
-    content.setSize(0);
-    return bytes;
   }
 
   private static void copyComponent(@Nullable NestedColumnReader component, ByteWriter output) {

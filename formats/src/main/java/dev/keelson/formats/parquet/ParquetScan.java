@@ -1,5 +1,7 @@
 package dev.keelson.formats.parquet;
 
+import dev.keelson.spi.read.FieldPath;
+import java.util.Set;
 import dev.keelson.columnar.ArrayArena;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.ErrorCode;
@@ -57,6 +59,7 @@ final class ParquetScan implements SplitReader {
   private final ArrayArena reusingArena = ArrayArena.createReusing();
   private List<RowFilter> filters = List.of();
   private BatchFilter batchFilter = new BatchFilter(filters);
+  private Set<FieldPath> unreadFields = Set.of();
   private @Nullable DeletedRows deletedRows;
   private int deletedRowsReadIndex;
   private int readIndex;
@@ -97,6 +100,7 @@ final class ParquetScan implements SplitReader {
   @Override
   public void readNextSplit(BatchConsumer output) {
     ScanConsumer consumer = ScanConsumer.fromConsumer(output);
+    unreadFields = consumer.unreadFields();
     if (!consumer.filters().equals(filters)) {
       filters = consumer.filters();
       batchFilter = new BatchFilter(filters);
@@ -131,7 +135,7 @@ final class ParquetScan implements SplitReader {
     DeletedRows deleted = findDeletedRows(entry);
     long firstFileRow = deleted == null ? 0 : entry.footer().getFirstRow(entry.rowGroupIndex());
     ArrayArena arena = output.retainsBatches() ? ArrayArena.NO_REUSE : reusingArena;
-    reader.openColumns();
+    reader.openColumns(output.unreadFields());
     for (int rowCount = reader.startBatch(); rowCount > 0; rowCount = reader.startBatch()) {
       Selection rows =
           deleted == null
@@ -196,7 +200,7 @@ final class ParquetScan implements SplitReader {
     long byteCount = 0;
     do {
       entries.add(sequence.next());
-      for (ByteRange range : entries.getLast().listUncachedChunks()) {
+      for (ByteRange range : entries.getLast().listUncachedChunks(unreadFields)) {
         ranges.add(range);
         byteCount += range.getLength();
       }
@@ -206,7 +210,7 @@ final class ParquetScan implements SplitReader {
     FetchedChunks chunks =
         new FetchedChunks(store, file, ranges, groups.isEmpty() ? null : groups.getLast().chunks);
     if (!sequence.endsFile(entries.getLast())) {
-      chunks.extendInto(sequence.peek().listUncachedChunks());
+      chunks.extendInto(sequence.peek().listUncachedChunks(unreadFields));
     }
     groups.add(new Group(entries, chunks));
     return true;

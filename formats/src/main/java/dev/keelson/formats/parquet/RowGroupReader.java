@@ -1,5 +1,7 @@
 package dev.keelson.formats.parquet;
 
+import dev.keelson.spi.read.FieldPath;
+import java.util.Set;
 import dev.keelson.columnar.ArrayArena;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.Field;
@@ -73,11 +75,11 @@ final class RowGroupReader implements BatchFilter.ColumnSource, AutoCloseable {
   }
 
   /** Precedes the first batch. Columns that the file lacks have their default values. */
-  void openColumns() {
+  void openColumns(Set<FieldPath> unreadFields) {
     long byteCount = Math.max(1, footer.getUncompressedBytes(rowGroupIndex, columns));
     boolean isRemote = !ObjectUris.isFileUri(footer.file().uri());
     for (Field column : columns) {
-      readers.add(runForColumn(column.name(), 0, () -> createReader(column, isRemote, byteCount)));
+      readers.add(runForColumn(column.name(), 0, () -> createReader(column, unreadFields, isRemote, byteCount)));
     }
     if (isRemote && fetchedChunks == null) {
       ParallelRequests.runInParallel(chunks, ChunkReader::prefetchBytes);
@@ -180,7 +182,7 @@ final class RowGroupReader implements BatchFilter.ColumnSource, AutoCloseable {
     chunks.forEach(ChunkReader::close);
   }
 
-  private ColumnReader createReader(Field column, boolean isRemote, long totalBytes) {
+  private ColumnReader createReader(Field column, Set<FieldPath> unreadFields, boolean isRemote, long totalBytes) {
     Optional<SchemaNode> node = footer.root().findChild(column.name());
     if (node.isEmpty()) {
       Column value = footer.defaultValues().apply(column).orElse(null);
@@ -189,7 +191,7 @@ final class RowGroupReader implements BatchFilter.ColumnSource, AutoCloseable {
               ? RowBatches.createNullColumn(column.type().getLayout(), rows.count())
               : RowBatches.repeatRow(value, 0, rows.count());
     }
-    ColumnShape shape = ColumnShape.resolveShape(node.get(), column.type());
+    ColumnShape shape = ColumnShape.resolveShape(node.get(), column.type()).omitFields(FieldPath.ofColumn(column.name()), unreadFields);
     return shape.isLeaf()
         ? new FlatColumnReader(openChunk(shape, isRemote, totalBytes))
         : new NestedColumnReader(shape, leaf -> openChunk(leaf, isRemote, totalBytes));

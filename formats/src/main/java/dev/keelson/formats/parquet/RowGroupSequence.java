@@ -1,5 +1,9 @@
 package dev.keelson.formats.parquet;
 
+import dev.keelson.spi.read.FieldPath;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.HashSet;
 import com.google.common.collect.AbstractIterator;
 import dev.keelson.columnar.BackgroundThreads;
 import dev.keelson.columnar.Field;
@@ -37,8 +41,17 @@ final class RowGroupSequence extends AbstractIterator<RowGroupSequence.Entry> {
       int rowGroupIndex,
       List<Field> columns,
       PageCache.CachedFile cachedFile) {
-    List<ByteRange> listUncachedChunks() {
-      return listChunks(footer, rowGroupIndex, columns)
+    /** A reader requests an omitted chunk itself if it needs that after all. */
+    List<ByteRange> listUncachedChunks(Set<FieldPath> unreadFields) {
+      Set<List<String>> unreadPaths = new HashSet<>();
+      for (Field column : columns) {
+        unreadFields.stream()
+            .filter(field -> field.columnName().equals(column.name()))
+            .forEach(field -> unreadPaths.add(field.listNames(column)));
+      }
+      return footer.getChunks(rowGroupIndex, columns).stream()
+          .filter(chunk -> !hasPrefix(chunk.getPath_in_schema(), unreadPaths))
+          .map(ParquetFooter::getRange)
           .filter(chunk -> !cachedFile.containsChunk(chunk))
           .toList();
     }
@@ -110,6 +123,12 @@ final class RowGroupSequence extends AbstractIterator<RowGroupSequence.Entry> {
       }
     }
     return fileEntries;
+  }
+
+  private static boolean hasPrefix(List<String> path, Set<List<String>> prefixes) {
+    return !prefixes.isEmpty()
+        && IntStream.rangeClosed(1, path.size())
+            .anyMatch(length -> prefixes.contains(path.subList(0, length)));
   }
 
   private static Stream<ByteRange> listChunks(

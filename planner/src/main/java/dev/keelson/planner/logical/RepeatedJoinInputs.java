@@ -97,6 +97,28 @@ public final class RepeatedJoinInputs {
     return Nodes.createUnion(parts);
   }
 
+  /**
+   * Returns the rows of {@code build} that match no row of {@code probe} by the condition of the
+   * join {@code node}. It compares them with the distinct values that the condition reads.
+   */
+  public static LogicalNode selectUnmatchedBuildRows(
+      LogicalNode node, LogicalNode probe, LogicalNode build) {
+    LogicalNode swapped = node.copyNode();
+    Joins.swapInputs(swapped);
+    List<Integer> columns = listConditionColumns(node, 0);
+    JoinNode join =
+        swapped.getOperator().getJoin().toBuilder()
+            .setType(JoinNode.Type.ANTI)
+            .clearOutputColumns()
+            .addAllOutputColumns(Nodes.listRange(0, build.getColumnCount()))
+            .build();
+    return Joins.createJoin(
+            Joins.remapBuildColumns(join, build.getColumnCount(), columns::indexOf),
+            build,
+            Nodes.createDistinct(probe.selectColumns(columns)))
+        .setName(node.getName());
+  }
+
   /** Returns the semi or anti join of an input with the condition columns of its matched rows. */
   private static LogicalNode filterByMatches(
       JoinNode.Type type, LogicalNode node, int inputIndex, LogicalNode matches) {

@@ -47,6 +47,7 @@ public final class Optimizer {
       plan.listNodes().forEach(node -> RangeSelectivity.annotateFilter(node, statistics.get()));
       InequalityReduction.reduceJoins(plan, new JoinCardinality(statistics.get()));
       plan.listNodes().forEach(SelectionAggregates::rewriteAggregate);
+      DistinctArrays.rewriteAggregates(plan);
       plan.listNodes().forEach(DistinctRemoval::removeIfRedundant);
       LeftJoinPullUp.pullUpJoins(plan, new JoinCardinality(statistics.get()));
       SemiJoinPushdown.pushSemiJoins(plan, new JoinCardinality(statistics.get()));

@@ -351,16 +351,39 @@ final class RelTranslator {
     return scope.projectRow(fields);
   }
 
+  /**
+   * Returns the operands of a chain of unions, so that its length does not add to the plan's depth.
+   * A stream job keeps its pairs, by which its state is identified.
+   */
+  private List<BoundRelation> listUnionOperands(SetOperation union, Domain domain) {
+    List<BoundRelation> operands = new ArrayList<>(List.of(union.right()));
+    BoundRelation first = union.left();
+    while (!isStream()
+        && domain.isEmpty()
+        && first instanceof SetOperation inner
+        && inner.kind() == SqlKind.UNION
+        && (inner.keepsDuplicates() || !union.keepsDuplicates())) {
+      operands.add(inner.right());
+      first = inner.left();
+    }
+    operands.add(first);
+    return operands.reversed();
+  }
+
   private LogicalNode translateSetOperation(SetOperation operation, Domain domain) {
     if (!domain.isEmpty() && getSqlVersion() > SqlVersions.INITIAL) {
       addRandomOperands(operation);
     }
-    LogicalNode left = translateRelation(operation.left(), domain);
-    LogicalNode right = translateRelation(operation.right(), domain);
     if (operation.kind() == SqlKind.UNION) {
-      LogicalNode union = Nodes.createUnion(List.of(left, right));
+      LogicalNode union =
+          Nodes.createUnion(
+              listUnionOperands(operation, domain).stream()
+                  .map(operand -> translateRelation(operand, domain))
+                  .toList());
       return operation.keepsDuplicates() ? union : Nodes.createDistinct(union);
     }
+    LogicalNode left = translateRelation(operation.left(), domain);
+    LogicalNode right = translateRelation(operation.right(), domain);
     // With ALL, the n-th copy of a row matches the n-th copy in the other input.
     return Joins.filterByRows(
             operation.kind() == SqlKind.INTERSECT ? JoinNode.Type.SEMI : JoinNode.Type.ANTI,

@@ -82,9 +82,20 @@ final class DistinctAggregates {
     return call.toBuilder().clearFunctionName().clearResultType().build();
   }
 
+  /** Returns whether a call reads NULL arguments, so that it needs a filter to skip other rows. */
+  private static boolean needsMarker(AggregateNode aggregate, AggregateCall set) {
+    return aggregate.getCallsList().stream()
+        .anyMatch(call -> getArgumentSet(call).equals(set) && isConcatenation(call));
+  }
+
+  private static boolean isConcatenation(AggregateCall call) {
+    BuiltInAggregate function = BuiltInAggregate.getFunction(call);
+    return function == BuiltInAggregate.ARRAY_AGG || function == BuiltInAggregate.STRING_AGG;
+  }
+
   /**
    * Returns the groups of the keys and one set of arguments, with the results of {@code calls}. The
-   * arguments are NULL where the set's FILTER fails.
+   * arguments are NULL where the set's FILTER fails. So is a marker after them, if one is needed.
    */
   private static LogicalNode groupByArguments(
       LogicalNode node, AggregateCall set, List<AggregateCall> calls) {
@@ -95,9 +106,13 @@ final class DistinctAggregates {
     List<Integer> outputs = new ArrayList<>(Nodes.listRange(0, groupColumns.size()));
     Expression filter =
         set.hasFilterColumn() ? input.getColumn(set.getFilterColumn()) : Expressions.TRUE;
-    for (int argument : set.getArgumentColumnsList()) {
-      int column =
-          Nodes.findOrAdd(columns, Expressions.maskValue(input.getColumn(argument), filter));
+    List<Expression> arguments = new ArrayList<>();
+    set.getArgumentColumnsList().forEach(argument -> arguments.add(input.getColumn(argument)));
+    if (needsMarker(node.getOperator().getAggregate(), set)) {
+      arguments.add(Expressions.TRUE);
+    }
+    for (Expression argument : arguments) {
+      int column = Nodes.findOrAdd(columns, Expressions.maskValue(argument, filter));
       outputs.add(Nodes.findOrAdd(groupColumns, column));
     }
     outputs.addAll(Nodes.listRange(groupColumns.size(), groupColumns.size() + calls.size()));
@@ -151,16 +166,21 @@ final class DistinctAggregates {
         int start =
             keyCount
                 + sets.subList(0, sets.indexOf(getArgumentSet(call))).stream()
-                    .mapToInt(AggregateCall::getArgumentColumnsCount)
+                    .mapToInt(set -> set.getArgumentColumnsCount() + (needsMarker(aggregate, set) ? 1 : 0))
                     .sum();
-        outerCalls.add(
+        int end = start + call.getArgumentColumnsCount();
+        AggregateCall.Builder outerCall =
             call.toBuilder()
                 .clearIsDistinct()
                 .clearFilterColumn()
                 .clearArgumentColumns()
-                .addAllArgumentColumns(
-                    Nodes.listRange(start, start + call.getArgumentColumnsCount()))
-                .build());
+                .addAllArgumentColumns(Nodes.listRange(start, end))
+                .clearOrder()
+                .addAllOrder(
+                    Nodes.remapSortKeys(
+                        call.getOrderList(),
+                        column -> start + call.getArgumentColumnsList().indexOf(column)));
+        outerCalls.add((isConcatenation(call) ? outerCall.setFilterColumn(end) : outerCall).build());
       } else {
         BuiltInAggregate function =
             BuiltInAggregate.getFunction(call) == BuiltInAggregate.COUNT
@@ -245,6 +265,10 @@ final class DistinctAggregates {
   }
 
   private static boolean canAggregateTwice(AggregateCall call) {
+    if (call.getIsDistinct() && isConcatenation(call)) {
+      return call.getOrderList().stream()
+          .allMatch(key -> call.getArgumentColumnsList().contains(key.getColumnIndex()));
+    }
     if (call.getIsDistinct()) {
       return call.getOrderCount() == 0
           && AggregateFunctions.isDecomposable(call.toBuilder().clearIsDistinct().build());

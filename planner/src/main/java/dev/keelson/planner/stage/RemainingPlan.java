@@ -182,6 +182,14 @@ public final class RemainingPlan {
     return splits.getOrDefault(scan, List.of());
   }
 
+  /** Returns whether each read of the tables below {@code root} gives the same rows. */
+  boolean hasRepeatableScans(LogicalNode root) {
+    return new LogicalPlan(List.of(root))
+        .listNodes().stream()
+            .flatMap(node -> getSplits(node).stream())
+            .noneMatch(split -> split.getSplit().getIsNondeterministic());
+  }
+
   void setSplits(LogicalNode scan, List<PinnedSplit> scanSplits) {
     splits.put(scan, scanSplits);
   }

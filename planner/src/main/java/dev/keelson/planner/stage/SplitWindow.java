@@ -82,6 +82,7 @@ final class SplitWindow {
     for (int index = 0; index < reaches.size(); index++) {
       WindowCallReach reach = reaches.get(index);
       context
+          .addAllDistantRows(reach.distantRows())
           .setPrecedingRowCount(Math.max(context.getPrecedingRowCount(), reach.precedingRowCount()))
           .setFollowingRowCount(
               Math.max(context.getFollowingRowCount(), reach.followingRowCount()));

@@ -1,5 +1,7 @@
 package dev.keelson.planner.stage;
 
+import dev.keelson.protocol.plan.DistantRows;
+import java.util.List;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.TypeKind;
 import dev.keelson.planner.expression.Coercions;
@@ -16,9 +18,14 @@ import java.util.Optional;
  *
  * @param precedingRowCount how many context rows it needs before the range
  * @param needsAllPeers whether a boundary must not divide the rows that tie in the window's order
+ * @param distantRows further context rows, on a side whose row count is positive
  */
 record WindowCallReach(
-    Kind kind, int precedingRowCount, int followingRowCount, boolean needsAllPeers) {
+    Kind kind, int precedingRowCount, int followingRowCount, boolean needsAllPeers, List<DistantRows> distantRows) {
+  WindowCallReach(Kind kind, int precedingRowCount, int followingRowCount, boolean needsAllPeers) {
+    this(kind, precedingRowCount, followingRowCount, needsAllPeers, List.of());
+  }
+
   enum Kind {
     /** Reads the count of the preceding rows. */
     RANK,
@@ -51,18 +58,74 @@ record WindowCallReach(
           findRowsFrameReach(call).or(() -> findSummaryReach(window, call));
       case SUM -> findSumReach(window, call);
       case AVG -> findAverageReach(call);
-      case FIRST_VALUE, LAST_VALUE, NTH_VALUE -> findRowsFrameReach(call);
+      case FIRST_VALUE, LAST_VALUE -> findRowsFrameReach(call).or(() -> findValueReach(call));
+      case NTH_VALUE -> findRowsFrameReach(call);
       default -> Optional.empty();
     };
   }
 
   private static Optional<WindowCallReach> findShiftReach(WindowCall call, int direction) {
     boolean hasDistance = call.getFunction().getArgumentColumnsCount() > 1;
-    if (call.getIgnoresNulls() || (hasDistance && !call.hasConstantDistance())) {
+    if (hasDistance && !call.hasConstantDistance()) {
       return Optional.empty();
     }
     long distance = direction * (hasDistance ? call.getConstantDistance() : 1);
-    return findNeighborReach(distance, distance);
+    Optional<WindowCallReach> reach = findNeighborReach(distance, distance);
+    return !call.getIgnoresNulls() || distance == 0
+        ? reach
+        : reach.map(
+            found ->
+                found.addDistantRows(
+                    false, List.of(selectRows(call, distance < 0, false, Math.abs(distance)))));
+  }
+
+  /**
+   * Covers FIRST_VALUE and LAST_VALUE over a frame with an unbounded end. The result is in the
+   * range or among its neighbors, or is the nearest value beyond those, or is at the partition's
+   * edge.
+   */
+  private static Optional<WindowCallReach> findValueReach(WindowCall call) {
+    boolean includesPeers = call.getFrameUnit() != WindowCall.FrameUnit.ROWS;
+    List<FrameBound> bounds = List.of(call.getFrameStart(), call.getFrameEnd());
+    // A frame has at most one offset here, or one that is too large.
+    long distance =
+        bounds.stream().filter(FrameBound::hasOffset).mapToLong(WindowCallReach::getDistance).max().orElse(0);
+    if (bounds.stream().filter(FrameBound::hasOffset).count() > (includesPeers ? 0 : 1)) {
+      return Optional.empty();
+    }
+    boolean isFirst =
+        BuiltInAggregate.getFunction(call.getFunction()) == BuiltInAggregate.FIRST_VALUE;
+    boolean needsAllPeers =
+        includesPeers
+            && bounds.stream().anyMatch(bound -> bound.getKind() == FrameBound.Kind.CURRENT_ROW);
+    long rowCount = Math.abs(distance) + 1;
+    return findNeighborReach(-rowCount, rowCount)
+        .filter(_ -> rowCount > 0)
+        .map(
+            reach ->
+                reach.addDistantRows(
+                    needsAllPeers,
+                    List.of(
+                        selectRows(call, true, false, rowCount),
+                        selectRows(call, false, false, rowCount),
+                        selectRows(call, isFirst, true, 1))));
+  }
+
+  private static DistantRows selectRows(
+      WindowCall call, boolean isPreceding, boolean isAtEdge, long rowCount) {
+    DistantRows.Builder rows =
+        DistantRows.newBuilder()
+            .setIsPreceding(isPreceding)
+            .setIsAtEdge(isAtEdge)
+            .setRowCount((int) rowCount);
+    if (call.getIgnoresNulls()) {
+      rows.setNotNullColumn(call.getFunction().getArgumentColumns(0));
+    }
+    return rows.build();
+  }
+
+  private WindowCallReach addDistantRows(boolean keepsPeers, List<DistantRows> rows) {
+    return new WindowCallReach(kind, precedingRowCount, followingRowCount, keepsPeers, rows);
   }
 
   /** Summaries and the frames of context rows are arbitrary subsets, which must not overflow. */

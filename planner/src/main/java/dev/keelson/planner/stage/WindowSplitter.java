@@ -42,7 +42,9 @@ record WindowSplitter(NodePlacer placer, RemainingPlan plan, Sizing sizing) {
     Optional<SplitWindow> window = SplitWindow.analyzeWindow(node);
     Optional<LogicalNode> sample = removeSample(node);
     LogicalNode input = node.getInput(0);
-    if (window.isEmpty() || !HotPartitions.canDivideInput(plan, node)) {
+    if (!node.getOperator().hasWindow()
+        || (window.isEmpty() && !canDecompose(node))
+        || !HotPartitions.canDivideInput(plan, node)) {
       return false;
     }
     List<Integer> hotPartitions = sizing.findPartitionsToReshuffle(plan.getPartitionRows(input));
@@ -56,6 +58,10 @@ record WindowSplitter(NodePlacer placer, RemainingPlan plan, Sizing sizing) {
             .orElseThrow();
     HotPartitions parts = HotPartitions.divideInput(plan, node, hotPartitions);
     LogicalNode hotRows = parts.hotRows();
+    if (window.isEmpty()) {
+      parts.replaceNode(node, decomposeWindow(node, hotRows));
+      return true;
+    }
     RangeIndexNode.Builder ranges = chooseRanges(hotRows);
     ranges
         .getSampleFilterBuilder()
@@ -79,11 +85,30 @@ record WindowSplitter(NodePlacer placer, RemainingPlan plan, Sizing sizing) {
   /** Returns whether it rewrote {@code node}, which has no keys, to run in several tasks. */
   boolean splitOnlyPartition(LogicalNode node) {
     LogicalNode input = node.getInput(0);
-    Optional<SplitWindow> window =
+    if (!node.getOperator().hasWindow() || placer.estimateRows(input) <= sizing.getMinHotWindowRows()) {
+      return false;
+    }
+    Optional<LogicalNode> divided =
         SplitWindow.analyzeWindow(node)
-            .filter(_ -> placer.estimateRows(input) > sizing.getMinHotWindowRows());
-    window.ifPresent(split -> node.replaceWith(sampleAndSplit(split, input)));
-    return window.isPresent();
+            .map(window -> sampleAndSplit(window, input))
+            .or(() -> Optional.of(node).filter(this::canDecompose).map(_ -> decomposeWindow(node, input)));
+    divided.ifPresent(node::replaceWith);
+    return divided.isPresent();
+  }
+
+  private boolean canDecompose(LogicalNode node) {
+    return WindowDecomposition.canDecompose(node.getOperator().getWindow())
+        && plan.hasRepeatableScans(node);
+  }
+
+  private LogicalNode decomposeWindow(LogicalNode node, LogicalNode input) {
+    return WindowDecomposition.createPlan(
+        node.getOperator().getWindow(),
+        input,
+        window ->
+            SplitWindow.analyzeWindow(window)
+                .map(split -> sampleAndSplit(split, window.getInput(0)))
+                .orElse(window));
   }
 
   private LogicalNode sampleAndSplit(SplitWindow window, LogicalNode input) {

@@ -1,5 +1,8 @@
 package dev.keelson.planner.scan;
 
+import java.sql.SQLException;
+import dev.keelson.planner.DuckDbOracle;
+import dev.keelson.planner.PlanConfiguration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.execution.fragment.UnreadFields;
@@ -23,7 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** A scan of JSON may omit only those fields of a ROW that cannot affect the result. */
+/** A scan of JSON or Parquet may omit only those fields of a ROW that cannot affect the result. */
 final class UnreadFieldsTest {
   @TempDir Path directory;
 
@@ -47,6 +50,57 @@ final class UnreadFieldsTest {
 
     assertThat(UnreadFields.findFields(fragment, 0, source.getTable(), source.getColumnsList()))
         .containsExactly(FieldPath.ofColumn("r").appendIndex(1));
+  }
+
+  @Test
+  void readsFieldsOfParquetFilesAsDuckDbDoes() throws SQLException {
+    try (DuckDbOracle oracle = new DuckDbOracle(directory)) {
+      oracle.execute(
+          """
+          CREATE TABLE e AS SELECT id,
+            CASE WHEN id % 7 > 0 THEN {n: NULLIF(id % 5, 2), a: [id, NULL], s: 's' || NULLIF(id % 3, 1),
+              i: CASE WHEN id % 11 > 0 THEN {x: id / 3, y: NULLIF(id % 4, 0)} END} END AS r,
+            MAP(['k' || (9 - id % 9), 'k0', 'k' || (id % 30 + 10)], [id, NULL, -id]) AS m
+          FROM RANGE(9000) ids (id)
+          """);
+      oracle.exportTables();
+      for (String values :
+          List.of(
+              "e.r.s",
+              "e.r.i.y, e.r.n",
+              "e.r.i IS NULL, e.r.a[1]",
+              "r IS NULL, e.r.i.x",
+              "m['k3'], m['k0'], m['k20']")) {
+        oracle.assertSameRows(
+            "SELECT id, %s FROM e WHERE e.r.n > 0 OR id < 100".formatted(values),
+            List.of(PlanConfiguration.ADAPTIVE));
+      }
+      oracle.assertSameRows(
+          """
+          SELECT id, v, a[CAST(v AS INT) % 4 + 1]
+          FROM (SELECT id, CASE WHEN id % 5 > 0 THEN ARRAY[id, NULL, id + 1] END AS a FROM e) x,
+            UNNEST(ARRAY[id, id + 1, 2]) t (v)
+          """,
+          List.of(PlanConfiguration.ADAPTIVE));
+    }
+  }
+
+  @Test
+  void omitsFieldsByTheStoredNamesOfRenamedColumns() {
+    String table = "CREATE TABLE t WITH ('connector' = 'delta', 'path' = 't')";
+    LocalTables tables = new LocalTables(directory);
+    for (String statement :
+        List.of(
+            " AS SELECT CAST(ROW(1, 2) AS ROW<a INT, b INT>) AS r, CAST(ROW(3, 4) AS ROW<a INT, b INT>) AS s",
+            "; ALTER TABLE t SET ('delta.columnMapping.mode' = 'name')",
+            "; ALTER TABLE t RENAME COLUMN r TO q",
+            "; ALTER TABLE t RENAME COLUMN s TO r",
+            "; ALTER TABLE t RENAME COLUMN q TO s")) {
+      tables.commitJob(LocalJobRunner.runScript(table + statement, directory));
+    }
+
+    assertThat(LocalJobRunner.runScript(table + "; SELECT t.r.a, t.s.b FROM t", directory).getRows())
+        .hasToString("[[3, 2]]");
   }
 
   @ParameterizedTest

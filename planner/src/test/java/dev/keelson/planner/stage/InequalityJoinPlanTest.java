@@ -1,5 +1,6 @@
 package dev.keelson.planner.stage;
 
+import dev.keelson.spi.read.ReaderWarnings;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.planner.ClusterShape;
@@ -85,6 +86,21 @@ class InequalityJoinPlanTest {
             6 << 20);
 
     assertThat(job.listNodes(KindCase.RANGE_INDEX)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"(x.id + y.id) % 9000 = 0, 1", "x.id < y.id, 0", "x.id - y.id BETWEEN 0 AND 3, 0"})
+  void warnsOfJoinThatRejectsMostPairs(String condition, int expectedWarningCount) {
+    ReaderWarnings warnings = new ReaderWarnings();
+    String script =
+        """
+        CREATE TABLE numbers (id BIGINT) WITH ('connector' = 'range', 'end' = '7000');
+        SELECT COUNT(*) FROM numbers x JOIN numbers y ON
+        """;
+
+    warnings.runTask(() -> LocalJobRunner.runScript(script + condition, directory));
+
+    assertThat(warnings.listMessages()).hasSize(expectedWarningCount);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.keelson.planner.stage;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashMultiset;
@@ -28,7 +29,7 @@ class SplitWindowTest {
       SELECT id, CASE WHEN id % 7 < 4 THEN 0 WHEN id % 7 = 4 THEN id % 40 END AS k,
              NULLIF(MOD(HASH64(id), 25), 3) AS t, NULLIF(CAST(id * 31 % 17 AS INTEGER), 5) AS v,
              CAST(NULLIF(id % 23, 1) AS VARCHAR) AS s, CAST(id / 8.0 AS DECIMAL(9, 2)) AS d,
-             (1 - id % 2 * 2) * 9000000000000000000 AS extreme
+             CASE WHEN id % 97 < 2 THEN id END AS rare, (1 - id % 2 * 2) * 9000000000000000000 AS extreme
       FROM (SELECT id FROM numbers GROUP BY id HAVING COUNT(*) > 0);
       """;
 
@@ -54,7 +55,21 @@ class SplitWindowTest {
           "AVG(v) OVER (w ROWS BETWEEN 5 PRECEDING AND 2 FOLLOWING)",
           "SUM(v) OVER (w ROWS BETWEEN 3 FOLLOWING AND 9 FOLLOWING)",
           "COUNT(DISTINCT v) OVER (w ROWS BETWEEN 9 PRECEDING AND 2 PRECEDING)",
-          "LAST_VALUE(v) IGNORE NULLS OVER (w ROWS 1 PRECEDING)");
+          "LAST_VALUE(v) IGNORE NULLS OVER (w ROWS 1 PRECEDING)",
+          "LAST_VALUE(rare) IGNORE NULLS OVER (w ROWS UNBOUNDED PRECEDING)",
+          "LAST_VALUE(rare) IGNORE NULLS OVER (w ROWS BETWEEN UNBOUNDED PRECEDING AND 3 PRECEDING)",
+          "LAST_VALUE(rare) IGNORE NULLS OVER w",
+          "LAST_VALUE(s) OVER (w ROWS BETWEEN 2 FOLLOWING AND UNBOUNDED FOLLOWING)",
+          "FIRST_VALUE(rare) IGNORE NULLS OVER (w ROWS BETWEEN 2 PRECEDING AND UNBOUNDED FOLLOWING)",
+          "FIRST_VALUE(rare) IGNORE NULLS OVER w",
+          "FIRST_VALUE(id) OVER w",
+          "LAG(rare, 2) IGNORE NULLS OVER w",
+          "LEAD(rare) IGNORE NULLS OVER w",
+          "NTILE(7) OVER w",
+          "NTILE(1000) OVER w",
+          "PERCENT_RANK() OVER w",
+          "CUME_DIST() OVER w",
+          "DENSE_RANK() OVER w");
 
   @TempDir Path directory;
 
@@ -70,7 +85,7 @@ class SplitWindowTest {
   }
 
   static IntStream generateSeeds() {
-    return IntStream.range(0, 3 * CALLS.size());
+    return IntStream.range(0, 2 * CALLS.size());
   }
 
   @ParameterizedTest
@@ -78,7 +93,7 @@ class SplitWindowTest {
   void givesSameRowsAsOneTask(int seed) {
     Random random = new Random(seed);
     List<String> calls = new ArrayList<>(List.of(CALLS.get(seed % CALLS.size())));
-    random.ints(seed / CALLS.size() * 2L, 0, CALLS.size()).mapToObj(CALLS::get).forEach(calls::add);
+    random.ints(seed / CALLS.size() * 3L, 0, CALLS.size()).mapToObj(CALLS::get).forEach(calls::add);
     String partition = random.nextInt(3) == 0 ? "" : "PARTITION BY k";
     String order = List.of("t", "t DESC NULLS FIRST, s", "id").get(random.nextInt(3));
     String query =
@@ -104,7 +119,7 @@ class SplitWindowTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"DENSE_RANK()", "LAG(v) IGNORE NULLS", "LAG(id, v)", "LEAD(id, 101)"})
+  @ValueSource(strings = {"NTH_VALUE(v, 2)", "LAG(id, v)", "LEAD(id, 101)"})
   void keepsPartitionWholeForCallThatMayReadAnyRow(String call) {
     String query = "SELECT id, %s OVER (PARTITION BY k ORDER BY t) FROM events".formatted(call);
 
@@ -122,12 +137,25 @@ class SplitWindowTest {
         "SELECT %s OVER (ORDER BY id ROWS 1 PRECEDING) FROM events".formatted(call), 0);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SUM(CAST(d AS DOUBLE) / 3) OVER ()",
+        "AVG(v) OVER (PARTITION BY k), COUNT(DISTINCT s) OVER (PARTITION BY k)",
+        "STDDEV(id) OVER (PARTITION BY k), RANK() OVER (PARTITION BY k ORDER BY t)"
+      })
+  void joinsAggregatesOfWholePartitions(String calls) {
+    JobResult job = assertSameRowsAsOneTask("SELECT id, %s FROM events".formatted(calls), 0);
+
+    assertThat(job.listNodes(KindCase.JOIN)).isNotEmpty();
+  }
+
   @Test
   void addsOneStageForHotPartitions() {
-    String query = "SELECT id, %s() OVER (PARTITION BY k ORDER BY id) FROM events";
-    JobResult unsplitJob = assertSameRowsAsOneTask(query.formatted("DENSE_RANK"), 0);
+    String query = "SELECT id, %s OVER (PARTITION BY k ORDER BY id) FROM events";
+    JobResult unsplitJob = assertSameRowsAsOneTask(query.formatted("NTH_VALUE(v, 2)"), 0);
 
-    assertThat(assertSameRowsAsOneTask(query.formatted("RANK"), 0).stages())
+    assertThat(assertSameRowsAsOneTask(query.formatted("RANK()"), 0).stages())
         .hasSize(unsplitJob.stages().size() + 1);
   }
 

@@ -1,5 +1,6 @@
 package dev.keelson.execution.expression.function.kernel;
 
+import org.jspecify.annotations.Nullable;
 import dev.keelson.columnar.ByteReader;
 import dev.keelson.columnar.ByteWriter;
 import dev.keelson.columnar.BytesColumn;
@@ -24,24 +25,37 @@ public final class NestedColumn {
   private final int[] offsets;
   private final Column[] fields;
 
-  /** All bits are set, or none if every row has the entries of the first. */
-  private final int rowIndexMask;
+  /** Per row, its index in {@link #offsets}. Null if that is the row's own index. */
+  private final int @Nullable [] valueIndexes;
 
-  private NestedColumn(int[] offsets, Column[] fields, int rowIndexMask) {
-    this.rowIndexMask = rowIndexMask;
+  private NestedColumn(int[] offsets, Column[] fields, int @Nullable [] valueIndexes) {
+    this.valueIndexes = valueIndexes;
     this.offsets = offsets;
     this.fields = fields;
   }
 
-  /** Like {@link #decodeColumn}, but the rows of a constant share their entries. */
+  /**
+   * Like {@link #decodeColumn}, but adjacent rows that refer to one value share their entries, as
+   * those of a constant do, and those that UNNEST or a join has repeated.
+   */
   public static NestedColumn decodeShared(DataType type, Column column) {
-    if (((BytesColumn) column).getEntryCount() != 1
-        || column.getNulls() != null
-        || column.getRowCount() < 2) {
+    BytesColumn bytes = (BytesColumn) column;
+    if (bytes.getEntryIndexes() == null) {
       return decodeColumn(type, column);
     }
-    NestedColumn first = decodeColumn(type, column.slice(0, 1));
-    return new NestedColumn(first.offsets, first.fields, 0);
+    int[] firstRows = new int[column.getRowCount()];
+    int[] valueIndexes = new int[column.getRowCount()];
+    int valueCount = 0;
+    for (int row = 0; row < valueIndexes.length; row++) {
+      if (row == 0
+          || bytes.getStart(row) != bytes.getStart(row - 1)
+          || bytes.getEnd(row) != bytes.getEnd(row - 1)) {
+        firstRows[valueCount++] = row;
+      }
+      valueIndexes[row] = valueCount - 1;
+    }
+    NestedColumn values = decodeColumn(type, column.gather(firstRows, 0, valueCount));
+    return new NestedColumn(values.offsets, values.fields, valueIndexes);
   }
 
   public static NestedColumn decodeColumn(DataType type, Column column) {
@@ -59,7 +73,7 @@ public final class NestedColumn {
         && fieldTypes.getFirst().getLayout() == ColumnLayout.BYTES
         && byteCount <= MAX_UNRESERVED_ELEMENT_BYTES) {
       Column elements = NestedValues.readBytesElements(bytes, (int) byteCount, offsets);
-      return new NestedColumn(offsets, new Column[] {elements}, -1);
+      return new NestedColumn(offsets, new Column[] {elements}, null);
     }
     RowBatchBuilder entries = RowBatchBuilder.forTypes(fieldTypes, rowCount);
     for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
@@ -78,16 +92,20 @@ public final class NestedColumn {
       }
       offsets[rowIndex + 1] = entries.getRowCount();
     }
-    return new NestedColumn(offsets, entries.build().getColumns().toArray(Column[]::new), -1);
+    return new NestedColumn(offsets, entries.build().getColumns().toArray(Column[]::new), null);
   }
 
   /** Returns the index of the first entry of a row. */
   public int getStart(int rowIndex) {
-    return offsets[rowIndex & rowIndexMask];
+    return offsets[getValueIndex(rowIndex)];
   }
 
   public int getEnd(int rowIndex) {
-    return offsets[(rowIndex & rowIndexMask) + 1];
+    return offsets[getValueIndex(rowIndex) + 1];
+  }
+
+  private int getValueIndex(int rowIndex) {
+    return valueIndexes == null ? rowIndex : valueIndexes[rowIndex];
   }
 
   public int getLength(int rowIndex) {
@@ -101,7 +119,7 @@ public final class NestedColumn {
 
   /** Returns the same rows with other fields. */
   public NestedColumn withFields(Column... newFields) {
-    return new NestedColumn(offsets, newFields, rowIndexMask);
+    return new NestedColumn(offsets, newFields, valueIndexes);
   }
 
   public void writeEntry(int entryIndex, ByteWriter output) {
