@@ -12,7 +12,10 @@ import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** The {@link Percentile} of each group's sorted values. It writes a large group's to disk. */
+/** The {@link Percentile} of each group's sorted values. It writes a large group's to disk.
+ *
+ * <p>A call with four arguments reads only the values around its position. Between its fraction and
+ * its value are the count of the values before those, and the count of all values. */
 final class PercentileAggregator implements RowAggregator {
   private final Percentile percentile;
   private final OperatorContext context;
@@ -23,6 +26,8 @@ final class PercentileAggregator implements RowAggregator {
   private ColumnBuilder lastBlock;
   private @Nullable SpillFile fullBlocks;
   private long valueCount;
+  private long omittedCount;
+  private long totalCount;
   private double fraction;
 
   PercentileAggregator(Percentile percentile, OperatorContext context) {
@@ -43,6 +48,10 @@ final class PercentileAggregator implements RowAggregator {
     }
     if (valueCount++ == 0) {
       fraction = percentile.readFraction(arguments, rowIndex);
+      if (arguments.getColumnCount() == 4) {
+        omittedCount = arguments.getLongColumn(1).getLong(rowIndex);
+        totalCount = arguments.getLongColumn(2).getLong(rowIndex);
+      }
     }
     if (lastBlock.getRetainedBytes() > RowBatch.TARGET_BYTE_COUNT) {
       if (fullBlocks == null) {
@@ -60,7 +69,7 @@ final class PercentileAggregator implements RowAggregator {
     if (valueCount == 0) {
       results.appendNull();
     } else {
-      percentile.appendResult(fraction, valueCount, index -> readValue(index, lastValues), results);
+      percentile.appendResult(fraction, Math.max(totalCount, valueCount), index -> readValue(index - omittedCount, lastValues), results);
     }
     if (fullBlocks != null) {
       fullBlocks.close();

@@ -1,5 +1,6 @@
 package dev.keelson.planner.logical;
 
+import java.util.Collections;
 import dev.keelson.execution.join.JoinInequality;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.JoinNode;
@@ -134,6 +135,22 @@ public final class Joins {
     return IntStream.range(0, left.size())
         .mapToObj(index -> createNullSafeEquality(left.get(index), right.get(index)))
         .toList();
+  }
+
+  /** Appends to each row the columns of its group, which follow the keys in {@code groups}. */
+  public static LogicalNode joinGroups(JoinNode.Type type, LogicalNode rows, List<Integer> keys, LogicalNode groups) {
+    int rowColumnCount = rows.getColumnCount();
+    JoinNode.Builder join =
+        JoinNode.newBuilder()
+            .setType(type)
+            .addAllProbeKeyColumns(keys)
+            .addAllBuildKeyColumns(Nodes.listRange(0, keys.size()))
+            .addAllNullsMatch(Collections.nCopies(keys.size(), true))
+            .addAllOutputColumns(Nodes.listRange(0, rowColumnCount))
+            .addAllOutputColumns(
+                Nodes.listRange(
+                    rowColumnCount + keys.size(), rowColumnCount + groups.getColumnCount()));
+    return createJoin(join, rows, groups).setName(rows.getName());
   }
 
   /** Returns the semi or anti join on all columns, in which NULL matches NULL. */

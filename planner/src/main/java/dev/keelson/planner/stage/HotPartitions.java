@@ -38,12 +38,13 @@ record HotPartitions(LogicalNode coldRows, LogicalNode hotRows) {
 
   /**
    * Corrects the guess that a high-cardinality key spreads an aggregation's rows evenly. The hot
-   * partitions are shuffled again, by all keys and DISTINCT arguments. Returns whether there are
+   * partitions are shuffled again, by all keys and DISTINCT arguments, or get {@link OrderStatistics}. Returns whether there are
    * any.
    */
   static boolean splitAggregate(RemainingPlan plan, Sizing sizing, LogicalNode node) {
     AggregateNode aggregate = node.getOperator().getAggregate();
-    if (aggregate.getHighCardinalityKeysCount() == 0 || !canDivideInput(plan, node)) {
+    boolean hasOrderStatistics = OrderStatistics.canSplit(aggregate);
+    if ((aggregate.getHighCardinalityKeysCount() == 0 && !hasOrderStatistics) || !canDivideInput(plan, node)) {
       return false;
     }
     LogicalNode input = node.getInput(0);
@@ -51,12 +52,17 @@ record HotPartitions(LogicalNode coldRows, LogicalNode hotRows) {
     boolean hasFinerKeys =
         mergesStates
             ? plan.getLayout(input).getKeysCount() < aggregate.getKeyColumnsCount()
-            : DistinctAggregates.canSplit(aggregate);
+            : hasOrderStatistics || DistinctAggregates.canSplit(aggregate);
     List<Integer> partitions = sizing.findPartitionsToReshuffle(plan.getPartitionRows(input));
     if (!hasFinerKeys || partitions.isEmpty()) {
       return false;
     }
     HotPartitions rows = divideInput(plan, node, partitions);
+    if (hasOrderStatistics) {
+      double rowCount = plan.getLeafRowCount(rows.hotRows());
+      rows.replaceNode(node, OrderStatistics.createPlan(aggregate, rows.hotRows(), rowCount));
+      return true;
+    }
     PlanNode.Builder operator = node.getOperator().toBuilder();
     operator.getAggregateBuilder().clearHighCardinalityKeys();
     LogicalNode hotRows =
@@ -66,6 +72,19 @@ record HotPartitions(LogicalNode coldRows, LogicalNode hotRows) {
     rows.replaceNode(
         node, new LogicalNode(operator.build(), List.of(hotRows)).setName(node.getName()));
     return true;
+  }
+
+  /** Returns whether it rewrote {@code node}, which has no keys, by {@link OrderStatistics}. */
+  static boolean splitOnlyGroup(RemainingPlan plan, Sizing sizing, LogicalNode node, double rowCount) {
+    AggregateNode aggregate = node.getOperator().getAggregate();
+    boolean isSplit =
+        rowCount > sizing.getMinHotWindowRows()
+            && OrderStatistics.canSplit(aggregate)
+            && plan.hasRepeatableScans(node);
+    if (isSplit) {
+      node.replaceWith(OrderStatistics.createPlan(aggregate, node.getInput(0), rowCount));
+    }
+    return isSplit;
   }
 
   /** Makes {@code node} the union of itself over the cold rows, and of {@code hotResult}. */

@@ -89,7 +89,7 @@ final class WindowDecomposition {
     if (!aggregates.isEmpty()) {
       List<Integer> keys = window.getPartitionColumnsList();
       List<AggregateCall> functions = aggregates.stream().map(WindowCall::getFunction).toList();
-      rows = joinGroups(rows, keys, Nodes.createAggregate(input, keys, functions));
+      rows = Joins.joinGroups(JoinNode.Type.LEFT, rows, keys, Nodes.createAggregate(input, keys, functions));
       for (int index = 0; index < aggregates.size(); index++) {
         results.put(
             aggregates.get(index), rows.getColumn(rows.getColumnCount() - aggregates.size() + index));
@@ -117,23 +117,7 @@ final class WindowDecomposition {
             .addAllOrder(Nodes.remapSortKeys(window.getOrderList(), keys::indexOf))
             .addCalls(createCall(BuiltInAggregate.RANK, FrameBound.Kind.CURRENT_ROW));
     LogicalNode distinctKeys = Nodes.createAggregate(input, keys, List.of());
-    return joinGroups(rows, keys, splitter.apply(Nodes.createWindow(distinctKeys, numbering)));
-  }
-
-  /** Appends to each row the columns of its group, which follow the keys in {@code groups}. */
-  private static LogicalNode joinGroups(LogicalNode rows, List<Integer> keys, LogicalNode groups) {
-    int rowColumnCount = rows.getColumnCount();
-    JoinNode.Builder join =
-        JoinNode.newBuilder()
-            .setType(JoinNode.Type.LEFT)
-            .addAllProbeKeyColumns(keys)
-            .addAllBuildKeyColumns(Nodes.listRange(0, keys.size()))
-            .addAllNullsMatch(Collections.nCopies(keys.size(), true))
-            .addAllOutputColumns(Nodes.listRange(0, rowColumnCount))
-            .addAllOutputColumns(
-                Nodes.listRange(
-                    rowColumnCount + keys.size(), rowColumnCount + groups.getColumnCount()));
-    return Joins.createJoin(join, rows, groups).setName(rows.getName());
+    return Joins.joinGroups(JoinNode.Type.LEFT, rows, keys, splitter.apply(Nodes.createWindow(distinctKeys, numbering)));
   }
 
   /** Returns the result of {@code call} over the columns of the remaining window. */

@@ -12,7 +12,7 @@ import dev.keelson.planner.LocalJobRunner.JobResult;
 import org.junit.jupiter.api.TestFactory;
 
 /**
- * Compares windows, sets and full joins whose hot partitions are divided with DuckDB; see {@link
+ * Compares windows, sets, percentiles and full joins whose hot partitions are divided with DuckDB; see {@link
  * FuzzRuns}.
  */
 final class HotPartitionFuzzTest {
@@ -58,7 +58,7 @@ final class HotPartitionFuzzTest {
   }
 
   private static String generateQuery(ExpressionFuzzer choices) {
-    return switch (choices.random().nextInt(6)) {
+    return switch (choices.random().nextInt(8)) {
       case 0 ->
           """
           SELECT x.id, y.id FROM t x FULL JOIN (SELECT * FROM t WHERE id %% %s = 0 AND (k > 0 OR id < 60)) y
@@ -68,6 +68,7 @@ final class HotPartitionFuzzTest {
                   choices.chooseText("=", "IS NOT DISTINCT FROM"),
                   choices.chooseText("", " AND x.s = y.s", " AND x.o + y.v > 20"));
       case 1 -> generateSetQuery(choices);
+      case 2, 3 -> generatePercentileQuery(choices);
       default -> generateWindowQuery(choices);
     };
   }
@@ -84,6 +85,39 @@ final class HotPartitionFuzzTest {
     return query.formatted("NULLIF(ARRAY_JOIN(COLLECT_SET(s), ','), '')")
         + "\n-- DuckDB:\n"
         + query.replace("CARDINALITY", "LEN").formatted("STRING_AGG(DISTINCT s, ',' ORDER BY s)");
+  }
+
+  private static String generatePercentileQuery(ExpressionFuzzer choices) {
+    List<String> calls = new ArrayList<>();
+    List<String> referenceCalls = new ArrayList<>();
+    for (int count = choices.random().nextInt(1, 5); count > 0; count--) {
+      String value = choices.chooseText("v", "o", "d", "d");
+      String fraction = choices.chooseText("0", "0.25", "0.5", "0.96875", "1");
+      String filter = choices.chooseText("", "", " FILTER (WHERE s > '4')");
+      String call =
+          choices.chooseText(
+              "%s(%s) WITHIN GROUP (ORDER BY %s)"
+                  .formatted(
+                      choices.chooseText("PERCENTILE_CONT", "PERCENTILE_DISC"),
+                      fraction,
+                      // DuckDB ignores DESC for the fraction 0.
+                      value + choices.chooseText("", "", fraction.equals("0") ? "" : " DESC")),
+              choices.chooseText("MEDIAN(%s)", "MEDIAN(%s)", "AVG(%s)", "COUNT(DISTINCT %s)").formatted(value));
+      calls.add(call + filter);
+      referenceCalls.add(call + filter);
+    }
+    boolean hasKey = choices.drawPercent(60);
+    if (choices.drawPercent(30)) {
+      // DuckDB's MODE returns any of the most frequent values.
+      calls.add("MODE(v)");
+      referenceCalls.add(
+          "(SELECT u.v FROM t u WHERE u.v IS NOT NULL AND %s GROUP BY 1 ORDER BY COUNT(*) DESC, 1 LIMIT 1)"
+              .formatted(hasKey ? "u.k IS NOT DISTINCT FROM t.k" : "TRUE"));
+    }
+    String query = hasKey ? "SELECT k, %s FROM t GROUP BY k" : "SELECT %s FROM t";
+    return query.formatted(String.join(", ", calls))
+        + "\n-- DuckDB:\n"
+        + query.formatted(String.join(", ", referenceCalls));
   }
 
   private static String generateWindowQuery(ExpressionFuzzer choices) {
