@@ -1,8 +1,5 @@
 package dev.keelson.connectors.file;
 
-import dev.keelson.spi.read.FieldPath;
-import java.util.Set;
-import java.util.HashSet;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.ImmutableIntArray;
@@ -42,6 +39,7 @@ import dev.keelson.protocol.plan.Expression;
 import dev.keelson.spi.Delivery;
 import dev.keelson.spi.Split;
 import dev.keelson.spi.TableSource;
+import dev.keelson.spi.read.FieldPath;
 import dev.keelson.spi.read.MalformedRecordHandler;
 import dev.keelson.spi.read.ReaderWarnings;
 import dev.keelson.spi.read.RowFilter;
@@ -51,6 +49,7 @@ import dev.keelson.storage.ObjectMetadata;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -58,6 +57,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
@@ -365,7 +365,9 @@ public final class FileTableSource implements TableSource.Bounded {
             partitionValues.isEmpty() && unreadFields.isEmpty()
                 ? output
                 : createStoredRowConsumer(
-                    ScanConsumer.fromConsumer(output), constants, renameColumns(unreadFields, split)));
+                    ScanConsumer.fromConsumer(output),
+                    constants,
+                    renameColumns(unreadFields, split)));
         ObjectMetadata file = DataFile.ofSplit(split).object();
         if (split.hasExpectedUnits() && !file.equals(verifiedFile)) {
           // The read has cached the file's metadata.
@@ -586,7 +588,10 @@ public final class FileTableSource implements TableSource.Bounded {
     for (Field column : getColumns()) {
       fields.stream()
           .filter(field -> field.columnName().equals(column.name()))
-          .map(field -> new FieldPath(file.columnMapping().renameColumn(column).name(), field.fieldIndexes()))
+          .map(
+              field ->
+                  new FieldPath(
+                      file.columnMapping().renameColumn(column).name(), field.fieldIndexes()))
           .forEach(renamed::add);
     }
     return renamed;

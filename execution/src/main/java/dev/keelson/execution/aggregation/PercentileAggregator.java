@@ -12,10 +12,12 @@ import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** The {@link Percentile} of each group's sorted values. It writes a large group's to disk.
+/**
+ * The {@link Percentile} of each group's sorted values. It writes a large group's to disk.
  *
  * <p>A call with four arguments reads only the values around its position. Between its fraction and
- * its value are the count of the values before those, and the count of all values. */
+ * its value are the count of the values before those, and the count of all values.
+ */
 final class PercentileAggregator implements RowAggregator {
   private final Percentile percentile;
   private final OperatorContext context;
@@ -69,7 +71,11 @@ final class PercentileAggregator implements RowAggregator {
     if (valueCount == 0) {
       results.appendNull();
     } else {
-      percentile.appendResult(fraction, Math.max(totalCount, valueCount), index -> readValue(index - omittedCount, lastValues), results);
+      percentile.appendResult(
+          fraction,
+          Math.max(totalCount, valueCount),
+          index -> readValue(index - omittedCount, lastValues),
+          results);
     }
     if (fullBlocks != null) {
       fullBlocks.close();

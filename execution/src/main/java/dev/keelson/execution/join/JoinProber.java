@@ -1,6 +1,5 @@
 package dev.keelson.execution.join;
 
-import dev.keelson.spi.read.ReaderWarnings;
 import dev.keelson.columnar.ArrayArena;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.Column;
@@ -15,6 +14,7 @@ import dev.keelson.execution.hash.ArrayGrowth;
 import dev.keelson.execution.hash.GroupFinder;
 import dev.keelson.execution.memory.BatchSizes;
 import dev.keelson.protocol.plan.JoinNode;
+import dev.keelson.spi.read.ReaderWarnings;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +26,9 @@ final class JoinProber {
   /** Testing the pairs of a shorter range takes less time than skipping those that cannot match. */
   private static final int MIN_SKIPPED_RANGE_LENGTH = 12;
 
-  /** A task warns once it has rejected this many pairs, and this many per row of input or output. */
+  /**
+   * A task warns once it has rejected this many pairs, and this many per row of input or output.
+   */
   private static final long MIN_REPORTED_PAIR_COUNT = 20_000_000;
 
   private static final long MIN_REPORTED_PAIRS_PER_ROW = 200;
@@ -362,7 +364,8 @@ final class JoinProber {
     rejectedPairCount += testedCount - matchCount;
     probeAndMatchCount += matchCount;
     if (rejectedPairCount > MIN_REPORTED_PAIR_COUNT
-        && rejectedPairCount / MIN_REPORTED_PAIRS_PER_ROW > probeAndMatchCount + table.getRowCount()) {
+        && rejectedPairCount / MIN_REPORTED_PAIRS_PER_ROW
+            > probeAndMatchCount + table.getRowCount()) {
       ReaderWarnings.reportWarning(
           ("A join with %d equality keys tests over %d pairs of rows for each row that it reads or emits, so its time grows quadratically. "
                   + "Add an equality or a range between its inputs to its condition; EXPLAIN ANALYZE shows the time of each join")

@@ -1,7 +1,5 @@
 package dev.keelson.execution.window;
 
-import java.util.TreeSet;
-import java.util.Set;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.ColumnBuilder;
@@ -17,6 +15,8 @@ import dev.keelson.execution.sort.SortedRows;
 import dev.keelson.protocol.plan.WindowContext;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 
 /** Emits the rows of a {@link WindowContext} for the sorted input of one task. */
 final class ContextRows {
@@ -87,7 +87,8 @@ final class ContextRows {
       appendRows(rows.readRange(allColumns, start, count), accumulators, true, side, rangeIndex);
       for (int distantRow : distantRows) {
         if (distantRow < start || distantRow >= start + count) {
-          appendRows(rows.readRange(allColumns, distantRow, 1), accumulators, false, side, rangeIndex);
+          appendRows(
+              rows.readRange(allColumns, distantRow, 1), accumulators, false, side, rangeIndex);
         }
       }
     }
@@ -110,7 +111,11 @@ final class ContextRows {
   }
 
   private void appendRows(
-      RowBatch copies, List<Accumulator> accumulators, boolean hasSummaries, int side, int rangeIndex) {
+      RowBatch copies,
+      List<Accumulator> accumulators,
+      boolean hasSummaries,
+      int side,
+      int rangeIndex) {
     int count = copies.getRowCount();
     List<Column> columns = new ArrayList<>(copies.getColumns());
     for (int index = 0; index < accumulators.size(); index++) {

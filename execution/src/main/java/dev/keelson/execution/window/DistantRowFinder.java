@@ -1,13 +1,14 @@
 package dev.keelson.execution.window;
 
+import dev.keelson.columnar.Column;
+import dev.keelson.execution.sort.SortedRows;
 import dev.keelson.protocol.plan.DistantRows;
 import java.util.ArrayDeque;
-import dev.keelson.execution.sort.SortedRows;
-import java.util.Collection;
-import java.util.List;
-import java.util.Deque;
 import java.util.ArrayList;
-import dev.keelson.columnar.Column;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.List;
+
 /** Tracks the {@link DistantRows} of one partition while a boundary moves away from its edge. */
 final class DistantRowFinder {
   private final DistantRows selection;

@@ -1,11 +1,11 @@
 package dev.keelson.formats.parquet;
 
-import dev.keelson.columnar.ValueOrder;
 import dev.keelson.columnar.ArrayArena;
 import dev.keelson.columnar.ByteWriter;
 import dev.keelson.columnar.BytesColumnBuilder;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.TypeKind;
+import dev.keelson.columnar.ValueOrder;
 import dev.keelson.formats.parquet.encoding.Selection;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -122,7 +122,8 @@ final class NestedColumnReader implements ColumnReader {
     byte[] unsorted = content.toByteArray();
     content.setSize(0);
     for (int index : indexesByKey.values()) {
-      content.writeBytes(unsorted, entryOffsets[index], entryOffsets[index + 2] - entryOffsets[index]);
+      content.writeBytes(
+          unsorted, entryOffsets[index], entryOffsets[index + 2] - entryOffsets[index]);
     }
   }
 

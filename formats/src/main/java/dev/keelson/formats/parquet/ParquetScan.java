@@ -1,7 +1,5 @@
 package dev.keelson.formats.parquet;
 
-import dev.keelson.spi.read.FieldPath;
-import java.util.Set;
 import dev.keelson.columnar.ArrayArena;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.ErrorCode;
@@ -12,6 +10,7 @@ import dev.keelson.columnar.RowBatch;
 import dev.keelson.formats.FileRead;
 import dev.keelson.formats.parquet.encoding.Selection;
 import dev.keelson.protocol.connector.DeletionVector;
+import dev.keelson.spi.read.FieldPath;
 import dev.keelson.spi.read.RowFilter;
 import dev.keelson.spi.read.ScanConsumer;
 import dev.keelson.spi.read.SplitReader;
@@ -22,6 +21,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;

@@ -1,7 +1,5 @@
 package dev.keelson.formats.parquet;
 
-import dev.keelson.spi.read.FieldPath;
-import java.util.Set;
 import dev.keelson.columnar.ArrayArena;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.Field;
@@ -12,6 +10,7 @@ import dev.keelson.columnar.RowBatches;
 import dev.keelson.formats.io.ParallelRequests;
 import dev.keelson.formats.io.RangeInput;
 import dev.keelson.formats.parquet.encoding.Selection;
+import dev.keelson.spi.read.FieldPath;
 import dev.keelson.spi.read.RowFilter;
 import dev.keelson.storage.ObjectStore;
 import dev.keelson.storage.ObjectUris;
@@ -19,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.CompressionCodec;
@@ -79,7 +79,9 @@ final class RowGroupReader implements BatchFilter.ColumnSource, AutoCloseable {
     long byteCount = Math.max(1, footer.getUncompressedBytes(rowGroupIndex, columns));
     boolean isRemote = !ObjectUris.isFileUri(footer.file().uri());
     for (Field column : columns) {
-      readers.add(runForColumn(column.name(), 0, () -> createReader(column, unreadFields, isRemote, byteCount)));
+      readers.add(
+          runForColumn(
+              column.name(), 0, () -> createReader(column, unreadFields, isRemote, byteCount)));
     }
     if (isRemote && fetchedChunks == null) {
       ParallelRequests.runInParallel(chunks, ChunkReader::prefetchBytes);
@@ -182,7 +184,8 @@ final class RowGroupReader implements BatchFilter.ColumnSource, AutoCloseable {
     chunks.forEach(ChunkReader::close);
   }
 
-  private ColumnReader createReader(Field column, Set<FieldPath> unreadFields, boolean isRemote, long totalBytes) {
+  private ColumnReader createReader(
+      Field column, Set<FieldPath> unreadFields, boolean isRemote, long totalBytes) {
     Optional<SchemaNode> node = footer.root().findChild(column.name());
     if (node.isEmpty()) {
       Column value = footer.defaultValues().apply(column).orElse(null);
@@ -191,7 +194,9 @@ final class RowGroupReader implements BatchFilter.ColumnSource, AutoCloseable {
               ? RowBatches.createNullColumn(column.type().getLayout(), rows.count())
               : RowBatches.repeatRow(value, 0, rows.count());
     }
-    ColumnShape shape = ColumnShape.resolveShape(node.get(), column.type()).omitFields(FieldPath.ofColumn(column.name()), unreadFields);
+    ColumnShape shape =
+        ColumnShape.resolveShape(node.get(), column.type())
+            .omitFields(FieldPath.ofColumn(column.name()), unreadFields);
     return shape.isLeaf()
         ? new FlatColumnReader(openChunk(shape, isRemote, totalBytes))
         : new NestedColumnReader(shape, leaf -> openChunk(leaf, isRemote, totalBytes));

@@ -1,24 +1,25 @@
 package dev.keelson.formats.parquet;
 
-import dev.keelson.spi.read.FieldPath;
-import java.util.Set;
-import java.util.stream.IntStream;
-import java.util.HashSet;
 import com.google.common.collect.AbstractIterator;
 import dev.keelson.columnar.BackgroundThreads;
 import dev.keelson.columnar.Field;
 import dev.keelson.formats.FileRead;
 import dev.keelson.formats.io.ParallelRequests;
+import dev.keelson.spi.read.FieldPath;
 import dev.keelson.storage.ObjectMetadata;
 import dev.keelson.storage.ObjectStore;
 import dev.keelson.storage.ObjectUris;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -50,7 +51,8 @@ final class RowGroupSequence extends AbstractIterator<RowGroupSequence.Entry> {
             .forEach(field -> unreadPaths.add(field.listNames(column)));
       }
       return footer.getChunks(rowGroupIndex, columns).stream()
-          .filter(chunk -> !hasPrefix(chunk.getPath_in_schema(), unreadPaths))
+          .filter(
+              chunk -> !hasPrefix(Objects.requireNonNull(chunk.getPath_in_schema()), unreadPaths))
           .map(ParquetFooter::getRange)
           .filter(chunk -> !cachedFile.containsChunk(chunk))
           .toList();

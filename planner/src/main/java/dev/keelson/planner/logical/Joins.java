@@ -1,6 +1,5 @@
 package dev.keelson.planner.logical;
 
-import java.util.Collections;
 import dev.keelson.execution.join.JoinInequality;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.JoinNode;
@@ -8,6 +7,7 @@ import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.plan.TypeDescriptor;
 import dev.keelson.spi.function.BuiltInScalar;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
@@ -138,7 +138,8 @@ public final class Joins {
   }
 
   /** Appends to each row the columns of its group, which follow the keys in {@code groups}. */
-  public static LogicalNode joinGroups(JoinNode.Type type, LogicalNode rows, List<Integer> keys, LogicalNode groups) {
+  public static LogicalNode joinGroups(
+      JoinNode.Type type, LogicalNode rows, List<Integer> keys, LogicalNode groups) {
     int rowColumnCount = rows.getColumnCount();
     JoinNode.Builder join =
         JoinNode.newBuilder()

@@ -1,17 +1,18 @@
 package dev.keelson.planner.optimizer;
 
+import dev.keelson.planner.logical.Expressions;
+import dev.keelson.planner.logical.LogicalNode;
+import dev.keelson.planner.logical.LogicalPlan;
+import dev.keelson.protocol.plan.AggregateCall;
 import dev.keelson.protocol.plan.AggregateNode;
 import dev.keelson.protocol.plan.Expression;
-import dev.keelson.planner.logical.LogicalPlan;
-import dev.keelson.protocol.plan.ProjectNode;
-import dev.keelson.protocol.plan.AggregateCall;
-import java.util.List;
-import dev.keelson.spi.function.BuiltInAggregate;
-import dev.keelson.planner.logical.Expressions;
-import dev.keelson.spi.function.BuiltInScalar;
-import dev.keelson.planner.logical.LogicalNode;
-import java.util.stream.IntStream;
 import dev.keelson.protocol.plan.PlanNode;
+import dev.keelson.protocol.plan.ProjectNode;
+import dev.keelson.spi.function.BuiltInAggregate;
+import dev.keelson.spi.function.BuiltInScalar;
+import java.util.List;
+import java.util.stream.IntStream;
+
 /**
  * Rewrites {@code ARRAY_DISTINCT(ARRAY_AGG(x))}, which COLLECT_SET stands for, to use {@code
  * ARRAY_AGG(DISTINCT x)}. Both sort the values, but only the latter never builds an array of all.

@@ -166,7 +166,9 @@ final class DistinctAggregates {
         int start =
             keyCount
                 + sets.subList(0, sets.indexOf(getArgumentSet(call))).stream()
-                    .mapToInt(set -> set.getArgumentColumnsCount() + (needsMarker(aggregate, set) ? 1 : 0))
+                    .mapToInt(
+                        set ->
+                            set.getArgumentColumnsCount() + (needsMarker(aggregate, set) ? 1 : 0))
                     .sum();
         int end = start + call.getArgumentColumnsCount();
         AggregateCall.Builder outerCall =
@@ -180,7 +182,8 @@ final class DistinctAggregates {
                     Nodes.remapSortKeys(
                         call.getOrderList(),
                         column -> start + call.getArgumentColumnsList().indexOf(column)));
-        outerCalls.add((isConcatenation(call) ? outerCall.setFilterColumn(end) : outerCall).build());
+        outerCalls.add(
+            (isConcatenation(call) ? outerCall.setFilterColumn(end) : outerCall).build());
       } else {
         BuiltInAggregate function =
             BuiltInAggregate.getFunction(call) == BuiltInAggregate.COUNT

@@ -38,13 +38,14 @@ record HotPartitions(LogicalNode coldRows, LogicalNode hotRows) {
 
   /**
    * Corrects the guess that a high-cardinality key spreads an aggregation's rows evenly. The hot
-   * partitions are shuffled again, by all keys and DISTINCT arguments, or get {@link OrderStatistics}. Returns whether there are
-   * any.
+   * partitions are shuffled again, by all keys and DISTINCT arguments, or get {@link
+   * OrderStatistics}. Returns whether there are any.
    */
   static boolean splitAggregate(RemainingPlan plan, Sizing sizing, LogicalNode node) {
     AggregateNode aggregate = node.getOperator().getAggregate();
     boolean hasOrderStatistics = OrderStatistics.canSplit(aggregate);
-    if ((aggregate.getHighCardinalityKeysCount() == 0 && !hasOrderStatistics) || !canDivideInput(plan, node)) {
+    if ((aggregate.getHighCardinalityKeysCount() == 0 && !hasOrderStatistics)
+        || !canDivideInput(plan, node)) {
       return false;
     }
     LogicalNode input = node.getInput(0);
@@ -75,7 +76,8 @@ record HotPartitions(LogicalNode coldRows, LogicalNode hotRows) {
   }
 
   /** Returns whether it rewrote {@code node}, which has no keys, by {@link OrderStatistics}. */
-  static boolean splitOnlyGroup(RemainingPlan plan, Sizing sizing, LogicalNode node, double rowCount) {
+  static boolean splitOnlyGroup(
+      RemainingPlan plan, Sizing sizing, LogicalNode node, double rowCount) {
     AggregateNode aggregate = node.getOperator().getAggregate();
     boolean isSplit =
         rowCount > sizing.getMinHotWindowRows()

@@ -1,26 +1,26 @@
 package dev.keelson.planner.stage;
 
-import java.util.Arrays;
-import dev.keelson.planner.logical.Expressions;
-import dev.keelson.spi.function.BuiltInScalar;
-import java.util.function.IntToDoubleFunction;
-import dev.keelson.protocol.plan.JoinNode;
 import dev.keelson.execution.join.JoinTableSize;
+import dev.keelson.planner.logical.Expressions;
 import dev.keelson.planner.logical.Joins;
 import dev.keelson.planner.logical.LogicalNode;
-import dev.keelson.planner.logical.LogicalPlan;
 import dev.keelson.planner.logical.Nodes;
 import dev.keelson.planner.logical.RepeatedJoinInputs;
 import dev.keelson.planner.logical.RowEstimator;
+import dev.keelson.protocol.plan.JoinNode;
 import dev.keelson.protocol.planner.ExchangeLayout;
+import dev.keelson.spi.function.BuiltInScalar;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntToDoubleFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /**
  * Rewrites a join that neither its keys nor a broadcast can divide among tasks: one without keys
- * whose smaller input is large or must be preserved, and a full join or one with inequalities that has hot keys.
+ * whose smaller input is large or must be preserved, and a full join or one with inequalities that
+ * has hot keys.
  */
 final class JoinDivider {
   private final RemainingPlan plan;
@@ -140,7 +140,8 @@ final class JoinDivider {
     }
     LogicalNode hot = full.getInput(0);
     LogicalNode other = full.getInput(1);
-    JoinNode.Builder outerJoin = full.getOperator().getJoin().toBuilder().setType(JoinNode.Type.LEFT);
+    JoinNode.Builder outerJoin =
+        full.getOperator().getJoin().toBuilder().setType(JoinNode.Type.LEFT);
     LogicalNode pairs =
         Joins.createJoin(
             outerJoin, copyRead(hot, UnaryOperator.identity()), removeNullKeys(full, 1));
@@ -165,7 +166,9 @@ final class JoinDivider {
             .mapToObj(
                 index ->
                     Expressions.createCall(
-                        BuiltInScalar.IS_NOT_NULL, Expressions.BOOLEAN, input.getColumn(keys.get(index))))
+                        BuiltInScalar.IS_NOT_NULL,
+                        Expressions.BOOLEAN,
+                        input.getColumn(keys.get(index))))
             .toList());
   }
 

@@ -293,7 +293,9 @@ final class NodePlacer {
       node.setInput(0, RangePartitioning.addRangeExchange(indexed, rangeCount));
       return computePlacement(node);
     }
-    if (keyColumns.isEmpty() && (windowSplitter.splitOnlyPartition(node) || HotPartitions.splitOnlyGroup(plan, sizing, node, rowCount))) {
+    if (keyColumns.isEmpty()
+        && (windowSplitter.splitOnlyPartition(node)
+            || HotPartitions.splitOnlyGroup(plan, sizing, node, rowCount))) {
       return computePlacement(node);
     }
     Exchanges.distributeInput(node, keyColumns);

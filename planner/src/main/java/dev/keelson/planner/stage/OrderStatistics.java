@@ -1,33 +1,34 @@
 package dev.keelson.planner.stage;
 
-import dev.keelson.planner.logical.Expressions;
-import java.util.function.BiFunction;
-import dev.keelson.execution.aggregation.AggregateFunctions;
-import dev.keelson.spi.function.BuiltInAggregate;
-import java.util.Map;
-import dev.keelson.planner.logical.Joins;
-import dev.keelson.protocol.plan.TopRankNode;
-import dev.keelson.protocol.plan.SortKey;
-import java.util.Optional;
-import dev.keelson.execution.aggregation.OrderedStage;
-import dev.keelson.protocol.plan.Expression;
-import dev.keelson.spi.function.BuiltInScalar;
-import dev.keelson.protocol.plan.FrameBound;
-import java.util.function.LongFunction;
-import java.util.LinkedHashMap;
-import dev.keelson.planner.logical.LogicalNode;
-import java.util.Collections;
-import java.util.stream.Stream;
-import dev.keelson.planner.logical.Nodes;
-import dev.keelson.protocol.plan.AggregateNode;
-import java.util.ArrayList;
-import dev.keelson.protocol.plan.PlanNode;
-import dev.keelson.protocol.plan.WindowNode;
-import java.util.List;
-import dev.keelson.protocol.plan.AggregateCall;
-import dev.keelson.protocol.plan.RangeIndexNode;
 import dev.keelson.columnar.LongColumn;
+import dev.keelson.execution.aggregation.AggregateFunctions;
+import dev.keelson.execution.aggregation.OrderedStage;
+import dev.keelson.planner.logical.Expressions;
+import dev.keelson.planner.logical.Joins;
+import dev.keelson.planner.logical.LogicalNode;
+import dev.keelson.planner.logical.Nodes;
+import dev.keelson.protocol.plan.AggregateCall;
+import dev.keelson.protocol.plan.AggregateNode;
+import dev.keelson.protocol.plan.Expression;
+import dev.keelson.protocol.plan.FrameBound;
 import dev.keelson.protocol.plan.JoinNode;
+import dev.keelson.protocol.plan.PlanNode;
+import dev.keelson.protocol.plan.RangeIndexNode;
+import dev.keelson.protocol.plan.SortKey;
+import dev.keelson.protocol.plan.TopRankNode;
+import dev.keelson.protocol.plan.WindowNode;
+import dev.keelson.spi.function.BuiltInAggregate;
+import dev.keelson.spi.function.BuiltInScalar;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BiFunction;
+import java.util.function.LongFunction;
+import java.util.stream.Stream;
+
 /**
  * Computes the percentiles and modes of groups that are too large for one task, with the same
  * results. A mode is the top row of the counts per value. For a percentile, the rows are counted
@@ -88,7 +89,8 @@ final class OrderStatistics {
 
   /** Returns a node that emits what {@code aggregate} emits for {@code input}. */
   static LogicalNode createPlan(AggregateNode aggregate, LogicalNode input, double rowCount) {
-    OrderStatistics statistics = new OrderStatistics(input, aggregate.getKeyColumnsList(), rowCount);
+    OrderStatistics statistics =
+        new OrderStatistics(input, aggregate.getKeyColumnsList(), rowCount);
     // The calls in the order of their results, which follow the keys in `groups`.
     List<AggregateCall> computedCalls = new ArrayList<>(List.of(createCount()));
     Map<ValueSet, List<AggregateCall>> callsBySet = new LinkedHashMap<>();
@@ -109,7 +111,8 @@ final class OrderStatistics {
       groups = Joins.joinGroups(JoinNode.Type.LEFT, groups, statistics.keyIndexes, results);
       computedCalls.addAll(entry.getValue());
     }
-    List<Expression> outputs = new ArrayList<>(groups.getColumns().subList(0, statistics.keys.size()));
+    List<Expression> outputs =
+        new ArrayList<>(groups.getColumns().subList(0, statistics.keys.size()));
     for (AggregateCall call : aggregate.getCallsList()) {
       outputs.add(groups.getColumn(statistics.keys.size() + computedCalls.indexOf(call)));
     }
@@ -125,16 +128,20 @@ final class OrderStatistics {
     List<Expression> conjuncts = new ArrayList<>();
     conjuncts.add(
         Expressions.createCall(
-            BuiltInScalar.IS_NOT_NULL, Expressions.BOOLEAN, input.getColumn(set.order.getColumnIndex())));
+            BuiltInScalar.IS_NOT_NULL,
+            Expressions.BOOLEAN,
+            input.getColumn(set.order.getColumnIndex())));
     set.filterColumn.map(input::getColumn).ifPresent(conjuncts::add);
     return input.addProject(conjuncts, columns.stream().map(input::getColumn).toList());
   }
 
   /** Returns the keys, and then the least of the most frequent values once per call. */
   private LogicalNode computeMode(ValueSet set, int callCount) {
-    LogicalNode rows = selectRows(set, Nodes.concatenate(keys, List.of(set.order.getColumnIndex())));
+    LogicalNode rows =
+        selectRows(set, Nodes.concatenate(keys, List.of(set.order.getColumnIndex())));
     LogicalNode counts =
-        Nodes.createAggregate(rows, Nodes.listRange(0, rows.getColumnCount()), List.of(createCount()));
+        Nodes.createAggregate(
+            rows, Nodes.listRange(0, rows.getColumnCount()), List.of(createCount()));
     TopRankNode.Builder topRank =
         TopRankNode.newBuilder()
             .addAllPartitionColumns(keyIndexes)
@@ -157,8 +164,12 @@ final class OrderStatistics {
     int rangeCount = Math.clamp((long) rowCount / MIN_RANGE_ROWS, 2, MAX_RANGE_COUNT);
     LogicalNode sample =
         RangePartitioning.createSample(
-            selectRows(set, Nodes.listRange(0, input.getColumnCount())), sampleKeys, rowCount, rangeCount);
-    List<SortKey> rangeKeys = new ArrayList<>(keyIndexes.stream().map(Nodes::createSortKey).toList());
+            selectRows(set, Nodes.listRange(0, input.getColumnCount())),
+            sampleKeys,
+            rowCount,
+            rangeCount);
+    List<SortKey> rangeKeys =
+        new ArrayList<>(keyIndexes.stream().map(Nodes::createSortKey).toList());
     rangeKeys.add(set.order.toBuilder().setColumnIndex(valueColumn).build());
     // The fraction of a call is a literal, which by now is a column.
     List<Optional<Integer>> fractionColumns = new ArrayList<>();
@@ -176,7 +187,10 @@ final class OrderStatistics {
     List<Integer> rangeColumns = Nodes.concatenate(keyIndexes, List.of(columns.size()));
     LogicalNode selectedRows =
         Joins.joinGroups(
-            JoinNode.Type.INNER, rows, rangeColumns, selectRanges(rows, rangeColumns, fractionColumns));
+            JoinNode.Type.INNER,
+            rows,
+            rangeColumns,
+            selectRanges(rows, rangeColumns, fractionColumns));
     List<AggregateCall> selections = new ArrayList<>();
     int countColumn = rows.getColumnCount();
     for (AggregateCall call : calls) {
@@ -186,7 +200,9 @@ final class OrderStatistics {
       selections.add(
           call.toBuilder()
               .setFunctionName(
-                  (function == BuiltInAggregate.MEDIAN ? BuiltInAggregate.PERCENTILE_CONT : function)
+                  (function == BuiltInAggregate.MEDIAN
+                          ? BuiltInAggregate.PERCENTILE_CONT
+                          : function)
                       .getPlanName())
               .clearArgumentColumns()
               .addAllArgumentColumns(arguments)
@@ -213,12 +229,16 @@ final class OrderStatistics {
       Optional<AggregateCall> call =
           column
               .map(rows::getColumn)
-              .map(value -> Nodes.createAggregateCall(BuiltInAggregate.MIN, value.getType(), List.of(value)));
+              .map(
+                  value ->
+                      Nodes.createAggregateCall(
+                          BuiltInAggregate.MIN, value.getType(), List.of(value)));
       fractions.add(
           call.map(
                   found ->
                       Expressions.createColumn(
-                          rangeColumns.size() + Nodes.findOrAdd(calls, found), found.getResultType()))
+                          rangeColumns.size() + Nodes.findOrAdd(calls, found),
+                          found.getResultType()))
               .orElse(half));
     }
     LogicalNode counts = Nodes.createAggregate(rows, rangeColumns, calls);
@@ -227,16 +247,19 @@ final class OrderStatistics {
         WindowNode.newBuilder()
             .addAllPartitionColumns(keyIndexes)
             .addOrder(Nodes.createSortKey(keys.size()));
-    for (FrameBound.Kind end : List.of(FrameBound.Kind.CURRENT_ROW, FrameBound.Kind.UNBOUNDED_FOLLOWING)) {
+    for (FrameBound.Kind end :
+        List.of(FrameBound.Kind.CURRENT_ROW, FrameBound.Kind.UNBOUNDED_FOLLOWING)) {
       window
           .addCallsBuilder()
-          .setFunction(Nodes.createAggregateCall(BuiltInAggregate.SUM, Expressions.BIGINT, List.of(count)))
+          .setFunction(
+              Nodes.createAggregateCall(BuiltInAggregate.SUM, Expressions.BIGINT, List.of(count)))
           .setFrameEnd(FrameBound.newBuilder().setKind(end));
     }
     LogicalNode sums = Nodes.createWindow(counts, window);
     Expression end = sums.getColumn(counts.getColumnCount());
     Expression total = sums.getColumns().getLast();
-    Expression start = Expressions.createCall(BuiltInScalar.SUBTRACT, Expressions.BIGINT, end, count);
+    Expression start =
+        Expressions.createCall(BuiltInScalar.SUBTRACT, Expressions.BIGINT, end, count);
     List<Expression> outputs = new ArrayList<>(sums.getColumns().subList(0, rangeColumns.size()));
     outputs.addAll(List.of(start, total));
     List<Expression> selections = new ArrayList<>();
@@ -255,8 +278,11 @@ final class OrderStatistics {
             Expressions.createCall(
                 function,
                 Expressions.DOUBLE,
-                operands.stream().map(value -> Expressions.createCast(value, Expressions.DOUBLE)).toList());
-    LongFunction<Expression> createNumber = value -> Expressions.createLiteral(value, Expressions.BIGINT);
+                operands.stream()
+                    .map(value -> Expressions.createCast(value, Expressions.DOUBLE))
+                    .toList());
+    LongFunction<Expression> createNumber =
+        value -> Expressions.createLiteral(value, Expressions.BIGINT);
     Expression validFraction =
         compute.apply(
             BuiltInScalar.LEAST,
@@ -272,7 +298,8 @@ final class OrderStatistics {
                         BuiltInScalar.LESS,
                         Expressions.BOOLEAN,
                         compute.apply(BuiltInScalar.SUBTRACT, pair),
-                        Expressions.createLiteral(LongColumn.encodeDouble(POSITION_MARGIN), Expressions.DOUBLE)))
+                        Expressions.createLiteral(
+                            LongColumn.encodeDouble(POSITION_MARGIN), Expressions.DOUBLE)))
             .toList());
   }
 }

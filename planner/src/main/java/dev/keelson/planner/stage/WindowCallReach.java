@@ -1,16 +1,16 @@
 package dev.keelson.planner.stage;
 
-import dev.keelson.protocol.plan.DistantRows;
-import java.util.List;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.TypeKind;
 import dev.keelson.planner.expression.Coercions;
 import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.AggregateCall;
+import dev.keelson.protocol.plan.DistantRows;
 import dev.keelson.protocol.plan.FrameBound;
 import dev.keelson.protocol.plan.WindowCall;
 import dev.keelson.protocol.plan.WindowNode;
 import dev.keelson.spi.function.BuiltInAggregate;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -21,7 +21,11 @@ import java.util.Optional;
  * @param distantRows further context rows, on a side whose row count is positive
  */
 record WindowCallReach(
-    Kind kind, int precedingRowCount, int followingRowCount, boolean needsAllPeers, List<DistantRows> distantRows) {
+    Kind kind,
+    int precedingRowCount,
+    int followingRowCount,
+    boolean needsAllPeers,
+    List<DistantRows> distantRows) {
   WindowCallReach(Kind kind, int precedingRowCount, int followingRowCount, boolean needsAllPeers) {
     this(kind, precedingRowCount, followingRowCount, needsAllPeers, List.of());
   }
@@ -89,7 +93,11 @@ record WindowCallReach(
     List<FrameBound> bounds = List.of(call.getFrameStart(), call.getFrameEnd());
     // A frame has at most one offset here, or one that is too large.
     long distance =
-        bounds.stream().filter(FrameBound::hasOffset).mapToLong(WindowCallReach::getDistance).max().orElse(0);
+        bounds.stream()
+            .filter(FrameBound::hasOffset)
+            .mapToLong(WindowCallReach::getDistance)
+            .max()
+            .orElse(0);
     if (bounds.stream().filter(FrameBound::hasOffset).count() > (includesPeers ? 0 : 1)) {
       return Optional.empty();
     }

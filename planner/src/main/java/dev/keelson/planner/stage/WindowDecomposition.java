@@ -1,28 +1,28 @@
 package dev.keelson.planner.stage;
 
-import dev.keelson.planner.logical.Nodes;
-import java.util.HashMap;
-import java.util.Map;
-import dev.keelson.planner.logical.Expressions;
-import dev.keelson.protocol.plan.AggregateCall;
-import dev.keelson.spi.function.BuiltInScalar;
-import dev.keelson.spi.function.BuiltInAggregate;
-import dev.keelson.protocol.plan.FrameBound;
-import java.util.ArrayList;
-import dev.keelson.protocol.plan.JoinNode;
-import java.util.Collections;
-import dev.keelson.planner.logical.Joins;
-import dev.keelson.execution.window.WindowOperator;
-import java.util.function.UnaryOperator;
-import dev.keelson.protocol.TypeCodec;
-import dev.keelson.protocol.plan.Expression;
-import java.util.stream.Stream;
-import dev.keelson.protocol.plan.WindowCall;
-import java.util.Set;
-import java.util.List;
-import dev.keelson.planner.logical.LogicalNode;
-import dev.keelson.protocol.plan.WindowNode;
 import dev.keelson.execution.aggregation.AggregateFunctions;
+import dev.keelson.execution.window.WindowOperator;
+import dev.keelson.planner.logical.Expressions;
+import dev.keelson.planner.logical.Joins;
+import dev.keelson.planner.logical.LogicalNode;
+import dev.keelson.planner.logical.Nodes;
+import dev.keelson.protocol.TypeCodec;
+import dev.keelson.protocol.plan.AggregateCall;
+import dev.keelson.protocol.plan.Expression;
+import dev.keelson.protocol.plan.FrameBound;
+import dev.keelson.protocol.plan.JoinNode;
+import dev.keelson.protocol.plan.WindowCall;
+import dev.keelson.protocol.plan.WindowNode;
+import dev.keelson.spi.function.BuiltInAggregate;
+import dev.keelson.spi.function.BuiltInScalar;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+
 /**
  * Restates the calls of a window that have no {@link WindowCallReach}. NTILE, PERCENT_RANK and
  * CUME_DIST are formulas over ranks and counts. An aggregate of a whole partition is an aggregation
@@ -89,10 +89,13 @@ final class WindowDecomposition {
     if (!aggregates.isEmpty()) {
       List<Integer> keys = window.getPartitionColumnsList();
       List<AggregateCall> functions = aggregates.stream().map(WindowCall::getFunction).toList();
-      rows = Joins.joinGroups(JoinNode.Type.LEFT, rows, keys, Nodes.createAggregate(input, keys, functions));
+      rows =
+          Joins.joinGroups(
+              JoinNode.Type.LEFT, rows, keys, Nodes.createAggregate(input, keys, functions));
       for (int index = 0; index < aggregates.size(); index++) {
         results.put(
-            aggregates.get(index), rows.getColumn(rows.getColumnCount() - aggregates.size() + index));
+            aggregates.get(index),
+            rows.getColumn(rows.getColumnCount() - aggregates.size() + index));
       }
     }
     if (!results.keySet().containsAll(window.getCallsList())) {
@@ -117,7 +120,11 @@ final class WindowDecomposition {
             .addAllOrder(Nodes.remapSortKeys(window.getOrderList(), keys::indexOf))
             .addCalls(createCall(BuiltInAggregate.RANK, FrameBound.Kind.CURRENT_ROW));
     LogicalNode distinctKeys = Nodes.createAggregate(input, keys, List.of());
-    return Joins.joinGroups(JoinNode.Type.LEFT, rows, keys, splitter.apply(Nodes.createWindow(distinctKeys, numbering)));
+    return Joins.joinGroups(
+        JoinNode.Type.LEFT,
+        rows,
+        keys,
+        splitter.apply(Nodes.createWindow(distinctKeys, numbering)));
   }
 
   /** Returns the result of {@code call} over the columns of the remaining window. */
@@ -128,7 +135,9 @@ final class WindowDecomposition {
           divideCounts(
               combine(BuiltInScalar.SUBTRACT, addRank(BuiltInAggregate.RANK), ONE),
               combine(
-                  BuiltInScalar.GREATEST, combine(BuiltInScalar.SUBTRACT, addRowCount(), ONE), ONE));
+                  BuiltInScalar.GREATEST,
+                  combine(BuiltInScalar.SUBTRACT, addRowCount(), ONE),
+                  ONE));
       case CUME_DIST -> divideCounts(addRank(BuiltInAggregate.COUNT), addRowCount());
       default -> addCall(call);
     };
@@ -152,7 +161,8 @@ final class WindowDecomposition {
             BuiltInScalar.CASE,
             isInLargeTile,
             combine(BuiltInScalar.DIV, index, largeSize),
-            combine(BuiltInScalar.DIV, combine(BuiltInScalar.SUBTRACT, index, largeCount), smallSize));
+            combine(
+                BuiltInScalar.DIV, combine(BuiltInScalar.SUBTRACT, index, largeCount), smallSize));
     return combine(BuiltInScalar.ADD, tileIndex, ONE);
   }
 
@@ -196,7 +206,8 @@ final class WindowDecomposition {
     boolean isOnePeerGroup =
         window.getOrderCount() == 0 && call.getFrameUnit() != WindowCall.FrameUnit.ROWS;
     return !WindowOperator.isWindowFunction(getFunction(call))
-        && AggregateFunctions.isDecomposable(call.getFunction().toBuilder().clearIsDistinct().build())
+        && AggregateFunctions.isDecomposable(
+            call.getFunction().toBuilder().clearIsDistinct().build())
         && AggregateFunctions.isSupported(
             getFunction(call), TypeCodec.decodeTypes(call.getFunction().getArgumentTypesList()))
         && call.getExclusion() == WindowCall.Exclusion.EXCLUDE_NO_OTHER

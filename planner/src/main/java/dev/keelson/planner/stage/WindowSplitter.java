@@ -85,13 +85,18 @@ record WindowSplitter(NodePlacer placer, RemainingPlan plan, Sizing sizing) {
   /** Returns whether it rewrote {@code node}, which has no keys, to run in several tasks. */
   boolean splitOnlyPartition(LogicalNode node) {
     LogicalNode input = node.getInput(0);
-    if (!node.getOperator().hasWindow() || placer.estimateRows(input) <= sizing.getMinHotWindowRows()) {
+    if (!node.getOperator().hasWindow()
+        || placer.estimateRows(input) <= sizing.getMinHotWindowRows()) {
       return false;
     }
     Optional<LogicalNode> divided =
         SplitWindow.analyzeWindow(node)
             .map(window -> sampleAndSplit(window, input))
-            .or(() -> Optional.of(node).filter(this::canDecompose).map(_ -> decomposeWindow(node, input)));
+            .or(
+                () ->
+                    Optional.of(node)
+                        .filter(this::canDecompose)
+                        .map(_ -> decomposeWindow(node, input)));
     divided.ifPresent(node::replaceWith);
     return divided.isPresent();
   }

@@ -1,19 +1,18 @@
 package dev.keelson.planner.fuzz;
 
-import org.junit.jupiter.api.io.TempDir;
-import dev.keelson.planner.PlanConfiguration;
-import java.util.stream.Stream;
 import dev.keelson.planner.DuckDbOracle;
-import java.util.List;
-import org.junit.jupiter.api.DynamicTest;
-import java.util.ArrayList;
+import dev.keelson.planner.PlanConfiguration;
 import java.nio.file.Path;
-import dev.keelson.planner.LocalJobRunner.JobResult;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.TestFactory;
+import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Compares windows, sets, percentiles and full joins whose hot partitions are divided with DuckDB; see {@link
- * FuzzRuns}.
+ * Compares windows, sets, percentiles and full joins whose hot partitions are divided with DuckDB;
+ * see {@link FuzzRuns}.
  */
 final class HotPartitionFuzzTest {
   private static final int QUERIES_PER_SEED = 12;
@@ -102,7 +101,9 @@ final class HotPartitionFuzzTest {
                       fraction,
                       // DuckDB ignores DESC for the fraction 0.
                       value + choices.chooseText("", "", fraction.equals("0") ? "" : " DESC")),
-              choices.chooseText("MEDIAN(%s)", "MEDIAN(%s)", "AVG(%s)", "COUNT(DISTINCT %s)").formatted(value));
+              choices
+                  .chooseText("MEDIAN(%s)", "MEDIAN(%s)", "AVG(%s)", "COUNT(DISTINCT %s)")
+                  .formatted(value));
       calls.add(call + filter);
       referenceCalls.add(call + filter);
     }
@@ -129,7 +130,8 @@ final class HotPartitionFuzzTest {
     for (int count = choices.random().nextInt(1, 4); count > 0; count--) {
       String call =
           choices.chooseText(
-              choices.chooseText("DENSE_RANK()", "PERCENT_RANK()", "CUME_DIST()", "RANK()", "COUNT(v)")
+              choices.chooseText(
+                      "DENSE_RANK()", "PERCENT_RANK()", "CUME_DIST()", "RANK()", "COUNT(v)")
                   + " OVER (%s)".formatted(window),
               choices.chooseText("SUM(d)", "AVG(v)", "COUNT(DISTINCT s)", "MAX(s)")
                   + " OVER (%s)".formatted(partition));
@@ -147,12 +149,15 @@ final class HotPartitionFuzzTest {
             "ROWS BETWEEN UNBOUNDED PRECEDING AND " + bound,
             "ROWS BETWEEN %s AND UNBOUNDED FOLLOWING".formatted(bound),
             "ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING");
-    String value = "%s(v%s) OVER (%s %s)".formatted(choices.chooseText("FIRST_VALUE", "LAST_VALUE"), nulls, window, frame);
+    String value =
+        "%s(v%s) OVER (%s %s)"
+            .formatted(choices.chooseText("FIRST_VALUE", "LAST_VALUE"), nulls, window, frame);
     return choices.chooseText(
         value,
         value,
         "%s(v, %s%s) OVER (%s)"
-            .formatted(choices.chooseText("LAG", "LEAD"), choices.chooseText("1", "3"), nulls, window),
+            .formatted(
+                choices.chooseText("LAG", "LEAD"), choices.chooseText("1", "3"), nulls, window),
         "NTILE(%s) OVER (%s)".formatted(choices.chooseText("1", "7", "10000"), window));
   }
 }

@@ -1,12 +1,11 @@
 package dev.keelson.planner.scan;
 
-import java.sql.SQLException;
-import dev.keelson.planner.DuckDbOracle;
-import dev.keelson.planner.PlanConfiguration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.execution.fragment.UnreadFields;
+import dev.keelson.planner.DuckDbOracle;
 import dev.keelson.planner.LocalJobRunner;
+import dev.keelson.planner.PlanConfiguration;
 import dev.keelson.planner.write.LocalTables;
 import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.FieldDescriptor;
@@ -16,6 +15,7 @@ import dev.keelson.spi.read.FieldPath;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -99,7 +99,8 @@ final class UnreadFieldsTest {
       tables.commitJob(LocalJobRunner.runScript(table + statement, directory));
     }
 
-    assertThat(LocalJobRunner.runScript(table + "; SELECT t.r.a, t.s.b FROM t", directory).getRows())
+    assertThat(
+            LocalJobRunner.runScript(table + "; SELECT t.r.a, t.s.b FROM t", directory).getRows())
         .hasToString("[[3, 2]]");
   }
 

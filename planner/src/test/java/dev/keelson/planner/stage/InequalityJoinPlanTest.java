@@ -1,6 +1,5 @@
 package dev.keelson.planner.stage;
 
-import dev.keelson.spi.read.ReaderWarnings;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.planner.ClusterShape;
@@ -8,6 +7,7 @@ import dev.keelson.planner.LocalJobRunner;
 import dev.keelson.planner.LocalJobRunner.JobResult;
 import dev.keelson.protocol.plan.JoinNode;
 import dev.keelson.protocol.plan.PlanNode.KindCase;
+import dev.keelson.spi.read.ReaderWarnings;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;

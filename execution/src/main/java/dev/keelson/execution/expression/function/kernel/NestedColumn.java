@@ -1,6 +1,5 @@
 package dev.keelson.execution.expression.function.kernel;
 
-import org.jspecify.annotations.Nullable;
 import dev.keelson.columnar.ByteReader;
 import dev.keelson.columnar.ByteWriter;
 import dev.keelson.columnar.BytesColumn;
@@ -11,6 +10,7 @@ import dev.keelson.columnar.Field;
 import dev.keelson.columnar.NestedValues;
 import dev.keelson.columnar.RowBatchBuilder;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A column of ARRAY, MAP or ROW values, decoded into one flat column per field. An entry is an
