@@ -13,12 +13,30 @@ final class InputFetch {
   private final BitSet fetchedMaps = new BitSet();
   private int missingCount;
   private long valueSum;
+  private SimulatedHost reader;
+  private double mapBytes;
+  // When the CPUs of the reader and its sources have transferred the maps fetched so far.
+  long readyMillis;
 
   InputFetch(StageKey stage, int mapStart, int mapEnd) {
     this.stage = stage;
     this.mapStart = mapStart;
     this.mapEnd = mapEnd;
     this.missingCount = mapEnd - mapStart;
+  }
+
+  /** Makes each further map from another host cost CPU time on both sides. */
+  void setTransferCost(SimulatedHost host, double bytesPerMap) {
+    reader = host;
+    mapBytes = bytesPerMap;
+  }
+
+  private void chargeTransfer(SimulatedHost source, int mapCount) {
+    if (reader != null && reader.transferMillisPerByte > 0 && !source.equals(reader) && mapCount > 0) {
+      long nowMillis = reader.worker.cluster.events.getNowMillis();
+      readyMillis = Math.max(readyMillis, source.reserveCpu(mapCount * mapBytes, nowMillis));
+      readyMillis = Math.max(readyMillis, reader.reserveCpu(mapCount * mapBytes, nowMillis));
+    }
   }
 
   boolean isComplete() {
@@ -29,8 +47,7 @@ final class InputFetch {
     return valueSum;
   }
 
-  void fetchOutputs(SimulatedHost source, SimulatedJob job) {
-    for (SimulatedHost.Output output : source.getOutputs(stage)) {
+  void fetchOutputs(SimulatedHost source, SimulatedJob job) { int previousCount = missingCount; for (SimulatedHost.Output output : source.getOutputs(stage)) {
       int map = output.result.getAttempt().getTaskIndex();
       if (output.isApproved
           && map >= mapStart
@@ -39,19 +56,17 @@ final class InputFetch {
         job.checkRead(stage, map, output.value);
         fetchedMaps.set(map - mapStart);
         missingCount--;
-        valueSum += output.value;
-      }
-    }
+        valueSum += output.value; } } chargeTransfer(source, previousCount - missingCount);
   }
 
   /** Takes all maps of {@code runs}, unless this input has one of them. */
-  void takeRuns(InputFetch runs) {
+  void takeRuns(SimulatedHost owner, InputFetch runs) {
     int start = runs.mapStart - mapStart;
     int end = runs.mapEnd - mapStart;
     if (start >= 0 && runs.mapEnd <= mapEnd && fetchedMaps.get(start, end).isEmpty()) {
       fetchedMaps.set(start, end);
       missingCount -= end - start;
-      valueSum += runs.valueSum;
+      valueSum += runs.valueSum; chargeTransfer(owner, end - start);
     }
   }
 

@@ -44,6 +44,9 @@ final class JobShape {
   int restartStageId;
   // The consecutive partitions that a task reads of a shuffle without ranges.
   int partitionsPerTask = 1;
+  int rangesPerPartition = RANGES_PER_PARTITION;
+  // Stages whose outputs have one partition, whatever else their readers read.
+  final Set<Integer> storedStageIds = new HashSet<>();
 
   /** Returns the id of the new stage, whose tasks each take {@code taskMillis}. */
   int addStage(int taskCount, long taskMillis, long outputBytes, Input... inputs) {
@@ -179,8 +182,7 @@ final class JobShape {
       ExchangeReadNode.Builder read = fragment.addNodesBuilder().getExchangeReadBuilder();
       if (input.edge() == Edge.RANGES) {
         read.getSubPartitioningBuilder()
-            .setPartitionCount(Math.ceilDiv(shape.taskCount(), RANGES_PER_PARTITION))
-            .setSubPartitionCount(RANGES_PER_PARTITION)
+            .setPartitionCount(Math.ceilDiv(shape.taskCount(), rangesPerPartition)).setSubPartitionCount(rangesPerPartition)
             .addHashColumns(0);
       }
       read.setIsBroadcast(input.edge() == Edge.BROADCAST)
@@ -213,14 +215,14 @@ final class JobShape {
     for (StageShape reader : stages) {
       if (reader.inputs().contains(ranges(stageId))) {
         return ExchangeWriteNode.newBuilder()
-            .setPartitionCount(Math.ceilDiv(reader.taskCount(), RANGES_PER_PARTITION))
+            .setPartitionCount(Math.ceilDiv(reader.taskCount(), rangesPerPartition))
             .addHashColumns(0);
       }
     }
     boolean isStored =
         stages.get(stageId).inputs().stream().anyMatch(input -> input.edge() == Edge.RANGES)
             && stages.get(findLastReader(stageId)).inputs().equals(List.of(forward(stageId)));
-    return ExchangeWriteNode.newBuilder().setPartitionCount(isStored ? 1 : 2_000);
+    return ExchangeWriteNode.newBuilder().setPartitionCount(isStored || storedStageIds.contains(stageId) ? 1 : 2_000);
   }
 
   private Task createTask(StageShape shape, int taskIndex) {

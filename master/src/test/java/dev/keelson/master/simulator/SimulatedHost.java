@@ -53,6 +53,10 @@ final class SimulatedHost {
   double shuffleBytesPerSecond;
   double networkBytesPerMilli = NETWORK_BYTES_PER_MILLI;
   private long networkIdleMillis;
+  // The CPU time of one byte, which transfers take from the running tasks.
+  double transferMillisPerByte;
+  private double transferIdleMillis;
+  private double totalTransferMillis;
   boolean failsEveryTask;
   // Every task fails with this error a few milliseconds after its start.
   ErrorCode storageError;
@@ -80,6 +84,18 @@ final class SimulatedHost {
     networkIdleMillis =
         Math.max(networkIdleMillis, nowMillis) + (long) (byteCount / networkBytesPerMilli);
     return networkIdleMillis - nowMillis + 5;
+  }
+
+  /** Returns the time at which the CPU has sent or received {@code byteCount} further bytes. */
+  long reserveCpu(double byteCount, long nowMillis) {
+    totalTransferMillis += byteCount * transferMillisPerByte;
+    transferIdleMillis = Math.max(transferIdleMillis, nowMillis) + byteCount * transferMillisPerByte;
+    return (long) transferIdleMillis;
+  }
+
+  /** Returns the CPU time that transfers have taken so far. */
+  double getTransferMillis(long nowMillis) {
+    return totalTransferMillis - Math.max(0, transferIdleMillis - nowMillis);
   }
 
   void restoreNetwork() {

@@ -105,8 +105,7 @@ final class SimulatedOwner {
               progress.getPartitionByteCount()
                   * transfer.countPartitions()
                   / progress.getMapCount();
-          transfer.stalledMillis = 0;
-          int newOutputCount = progress.getOutputCount() - transfer.requestedOutputCount;
+          transfer.runs.setTransferCost(worker.host, transfer.mapBytes); transfer.stalledMillis = 0; int newOutputCount = progress.getOutputCount() - transfer.requestedOutputCount;
           if (transfer.areMapsAvailable
               || Math.abs(newOutputCount)
                   >= Math.min(
@@ -138,7 +137,7 @@ final class SimulatedOwner {
     long byteCount = (previousCount - transfer.runs.getMissingCount()) * transfer.mapBytes;
     long delayMillis = worker.host.reserveNetwork(byteCount, worker.cluster.events.getNowMillis());
     if (transfer.runs.isComplete()) {
-      worker.postAction(delayMillis, () -> reportState(transfer, State.COMPLETE));
+      worker.postAction(Math.max(delayMillis, transfer.runs.readyMillis - worker.cluster.events.getNowMillis()), () -> reportState(transfer, State.COMPLETE));
     }
   }
 
@@ -179,7 +178,7 @@ final class SimulatedOwner {
           && partition >= subscription.getPartitionStart()
           && partition < subscription.getPartitionEnd()
           && transfer.hasRuns(slice, count)) {
-        input.takeRuns(transfer.runs);
+        input.takeRuns(worker.host, transfer.runs);
       }
     }
   }

@@ -54,12 +54,12 @@ final class SimulatedWorker extends SimulatedProcess {
     final StageDefinition stage;
     final List<InputFetch> inputs = new ArrayList<>();
     AttemptStatus status;
-    boolean isRunning;
+    boolean isRunning; long startMillis; final long assignmentMillis;
     // The sources with a slow network whose answers have not arrived, and those whose have.
     final Set<SimulatedHost> pendingSources = new LinkedHashSet<>();
     final Set<SimulatedHost> answeredSources = new HashSet<>();
 
-    Run(Assignment assignment, StageDefinition stage) {
+    Run(Assignment assignment, StageDefinition stage, long assignmentMillis) { this.assignmentMillis = assignmentMillis;
       this.assignment = assignment;
       this.stage = stage;
       status =
@@ -77,7 +77,9 @@ final class SimulatedWorker extends SimulatedProcess {
       return status.getState() == AttemptStatus.State.UPLOADING;
     }
 
-    boolean isBlocked() {
+    long getReadyMillis() { return inputs.stream().mapToLong(input -> input.readyMillis).max().orElse(0); }
+
+boolean isBlocked() {
       return status.getState() == AttemptStatus.State.BLOCKED;
     }
   }
@@ -183,7 +185,10 @@ final class SimulatedWorker extends SimulatedProcess {
     return runs.size();
   }
 
-  boolean isIdle() {
+  /** Returns the stages of the tasks that have a slot. */
+List<Integer> listRunningStageIds() { return runs.values().stream().filter(run -> run.isRunning).map(run -> run.stage.getStage().getStageId()).toList(); }
+
+boolean isIdle() {
     return runs.isEmpty();
   }
 
@@ -355,7 +360,7 @@ final class SimulatedWorker extends SimulatedProcess {
   private void addRun(Assignment assignment) {
     StageDefinition stage = stages.get(assignment.getAttempt().getStage());
     assertThat(stage).as("definition for %s", assignment.getAttempt()).isNotNull();
-    Run run = new Run(assignment, stage);
+    Run run = new Run(assignment, stage, cluster.events.getNowMillis());
     runs.put(assignment.getAttempt(), run);
     if (assignment.getKind() == Assignment.Kind.REPLICATE) {
       SimulatedHost source = connection.leader.getHost(assignment.getSourceWorkerIndexes(0));
@@ -387,6 +392,8 @@ final class SimulatedWorker extends SimulatedProcess {
           InputFetch fetch =
               new InputFetch(input.getStage(), mapStart, Math.min(mapEnd, input.getTaskCount()));
           boolean isBroadcast = mapEnd == Integer.MAX_VALUE;
+double readerCount = isBroadcast ? 1 : (double) stage.getTaskCount() * (mapEnd - mapStart) / input.getTaskCount();
+fetch.setTransferCost(host, getJob(run).getOutputBytes(stageId) / Math.max(1, readerCount));
           run.inputs.add(isBroadcast ? broadcasts.computeIfAbsent(fetch.stage, _ -> fetch) : fetch);
         });
     // The inputs end with the slices.
@@ -457,8 +464,10 @@ final class SimulatedWorker extends SimulatedProcess {
             .addAllUnreachableWorkerIndexes(unreachableIndexes);
       }
     }
-    boolean hasChanged =
-        status.getState() != run.status.getState()
+    if (run.getReadyMillis() > cluster.events.getNowMillis()) {
+      postAction(run.getReadyMillis() - cluster.events.getNowMillis(), this::startRuns);
+    }
+    boolean hasChanged = status.getState() != run.status.getState()
             || !status.getMissingStage().equals(run.status.getMissingStage())
             || !status.getMissingMapIndexesList().equals(run.status.getMissingMapIndexesList());
     run.status = status.build();
@@ -505,7 +514,7 @@ final class SimulatedWorker extends SimulatedProcess {
           runs.values().stream()
               .filter(run -> !isExtraSlot || run.assignment.getPriority() == 0)
               .filter(run -> run.assignment.getKind() == Assignment.Kind.COMPUTE)
-              .filter(run -> !run.isRunning && !run.isBlocked() && run.hasInputs())
+              .filter(run -> !run.isRunning && !run.isBlocked() && run.hasInputs()).filter(run -> run.getReadyMillis() <= cluster.events.getNowMillis())
               .min(
                   Comparator.comparingDouble(this::getGroupUsage)
                       .thenComparingInt(run -> run.assignment.getPriority()));
@@ -528,7 +537,7 @@ final class SimulatedWorker extends SimulatedProcess {
         minGroupUsage
             + (double) getJob(run).getTaskMillis(run.stage.getStage().getStageId())
                 / run.assignment.getGroupPercent());
-    run.isRunning = true;
+    run.isRunning = true; run.startMillis = cluster.events.getNowMillis();
     SimulatedJob job = getJob(run);
     AttemptId id = run.assignment.getAttempt();
     Optional<ErrorCode> poison = job.startTask(id);
@@ -556,10 +565,7 @@ final class SimulatedWorker extends SimulatedProcess {
                     * host.slowdownFactor
                     * Math.max(host.cpuSlowdownFactor, host.diskSlowdownFactor / 4)
                     * cluster.random.nextDouble(0.8, 1.2));
-    postAction(
-        durationMillis,
-        () -> {
-          if (runs.remove(id) == null) {
+    runOnCpu( durationMillis, () -> { if (runs.remove(id) == null) {
             return;
           }
           if (poison.equals(Optional.of(ErrorCode.WORKER_CRASHED))) {
@@ -576,6 +582,15 @@ final class SimulatedWorker extends SimulatedProcess {
             finishComputation(run, durationMillis);
           }
           startRuns();
+        });
+  }
+
+  /** Runs {@code action} after {@code cpuMillis}, plus the time that transfers take meanwhile. */
+  private void runOnCpu(long cpuMillis, Runnable action) {
+    double startMillis = host.getTransferMillis(cluster.events.getNowMillis());
+    postAction(cpuMillis, () -> {
+          long delayMillis = (long) (host.getTransferMillis(cluster.events.getNowMillis()) - startMillis);
+          if (delayMillis > 0) { runOnCpu(delayMillis, action); } else { action.run(); }
         });
   }
 
@@ -599,8 +614,8 @@ final class SimulatedWorker extends SimulatedProcess {
         AttemptResult.newBuilder()
             .setAttempt(id)
             .setDigest(value)
-            .setRunTimeMicros(durationMillis * 1000)
-            .setFetchTimeMicros(cluster.reportedRequestMicros * requestCount)
+            .setRunTimeMicros(1000 * (host.transferMillisPerByte > 0 ? cluster.events.getNowMillis() - run.startMillis : durationMillis))
+ .setFetchTimeMicros(cluster.reportedRequestMicros * requestCount + 1000 * Math.max(0, run.getReadyMillis() - run.assignmentMillis))
             .setFetchRequestCount(requestCount)
             .setReadsAhead(cluster.reportsReadAhead)
             .setHasRunSinks(!run.assignment.getSkipsSinks());
