@@ -94,7 +94,7 @@ public final class BatchScheduler {
     results = new ResultRecorder(attempts, failurePolicy, lineage, networkCosts, outbox);
     reports =
         new ReportHandler(jobs, workers, attempts, results, subscriptions, failurePolicy, outbox);
-    dispatcher = new Dispatcher(workers, attempts);
+    dispatcher = new Dispatcher(workers, attempts, networkCosts);
     monitor = new AttemptMonitor(workers, attempts, outbox);
     stuckReaders = new StuckReaderResolver(workers, attempts, failurePolicy, outbox);
     OutputCopier copier = new OutputCopier(workers, attempts);
@@ -309,10 +309,11 @@ public final class BatchScheduler {
               + Math.max(
                   REBALANCE_INTERVAL_MILLIS,
                   workers.getWorkers().size() / REBALANCED_WORKERS_PER_MILLI);
-      dispatcher.rebalanceQueues(networkCosts, nowMillis);
+      dispatcher.rebalanceQueues(nowMillis);
     }
     if (isMaintenanceDue) {
-      jobs.values().forEach(job -> FinishedTaskLog.logProgress(job, outbox, nowMillis));
+      jobs.values().forEach(job -> SuspectPolicy.updateWait(job, workers));
+jobs.values().forEach(job -> FinishedTaskLog.logProgress(job, outbox, nowMillis));
       jobs.values().forEach(job -> pushPlanner.advanceTransfers(job, nowMillis));
       jobs.values().forEach(job -> checkpointer.advanceCheckpoints(job, nowMillis));
       outputEvacuator.evacuateOutputs(jobs.values(), nowMillis);
@@ -376,9 +377,10 @@ public final class BatchScheduler {
       completeJob(job);
       return;
     }
-    if (job.isLineageStale) {
-      lineage.analyzeJob(job, workers.getUsableWorkers(), networkCosts);
-    }
+    while (job.isLineageStale) {
+SuspectPolicy.updateSuspects(job, workers);
+lineage.analyzeJob(job, workers.getUsableWorkers(), networkCosts);
+SuspectPolicy.updateWait(job, workers); }
     if ((job.needsPlanning || job.isRestarting) && job.canPlan() && workers.getSlotCount() > 0) {
       requestPlanStep(job);
     }

@@ -40,6 +40,7 @@ final class Dispatcher {
   private final WorkerPool workers;
   private final AttemptTracker attempts;
   private final TaskIsolator isolator;
+private final NetworkCosts costs;
   // The state of one call of dispatchTasks.
   private final List<ScheduledJob> readyJobs = new ArrayList<>();
   private final Map<TaskQueue, Double> queueDepths = new HashMap<>();
@@ -47,7 +48,7 @@ final class Dispatcher {
   private SharePolicy sharePolicy = new SharePolicy(List.of(), 0);
   private long nowMillis;
 
-  Dispatcher(WorkerPool workers, AttemptTracker attempts) {
+  Dispatcher(WorkerPool workers, AttemptTracker attempts, NetworkCosts costs) { this.costs = costs;
     this.workers = workers;
     this.attempts = attempts;
     recoveryBudget = new RecoveryBudget(List.of(), workers, attempts);
@@ -104,7 +105,7 @@ final class Dispatcher {
   }
 
   /** Moves attempts that wait in a long queue to workers with idle slots. */
-  void rebalanceQueues(NetworkCosts costs, long nowMillis) {
+  void rebalanceQueues(long nowMillis) {
     this.nowMillis = nowMillis;
     List<ScheduledWorker> sources = new ArrayList<>();
     List<ScheduledWorker> targets = new ArrayList<>();
@@ -245,8 +246,7 @@ final class Dispatcher {
     for (ScheduledJob job : readyJobs) {
       for (TaskQueue queue : job.readyTasks.listQueues()) {
         boolean isBackup = queue.reason == AttemptReason.BACKUP;
-        if ((worker.hasIdleSlot() || !isBackup)
-            && worker.acceptsTasksOf(queue.stage)
+        if ((worker.hasIdleSlot() || !(isBackup || hasSlack(queue.stage))) && worker.acceptsTasksOf(queue.stage)
             && tryAssignTask(
                 queue, worker, allowsRemoteInput, isBackup ? BACKUP_PRIORITY : NORMAL_PRIORITY)) {
           return queue;
@@ -254,6 +254,18 @@ final class Dispatcher {
       }
     }
     return null;
+  }
+
+  /**
+   * Returns whether {@code stage} should only fill the slots that the last tasks of a longer sequence leave
+   * idle. Its queued tasks would delay the next stage of that sequence, and leave no work for its end.
+   */
+  private static boolean hasSlack(ScheduledStage stage) {
+    return  stage.remainingDepth > 0
+        && stage.getMeanTaskSeconds() > MAX_LOCAL_QUEUE_SECONDS
+        && !stage.readsAhead
+        && stage.job.stages.stream()
+            .anyMatch(other -> other.remainingDepth > stage.remainingDepth && other.attemptCount > 0 && other.outstandingTaskCount > 0);
   }
 
   /** Puts tiny stages, and the tasks of a job below its fair share, ahead of the queued tasks. */
@@ -315,7 +327,7 @@ final class Dispatcher {
         || (queue.reason != AttemptReason.FIRST_RUN && isRecoveryThrottled(job))) {
       return false;
     }
-    ScheduledTask task = job.readyTasks.pollTask(queue, worker, allowsRemoteInput);
+    ScheduledTask task = job.readyTasks.pollTask(queue, worker, allowsRemoteInput, new FinishEstimator(costs, nowMillis));
     if (task == null) {
       return false;
     }
@@ -349,7 +361,9 @@ final class Dispatcher {
     if (reason == AttemptReason.BACKUP) {
       task.stage.job.backupAttemptCount++;
     }
-    task.stage.placement.addWorker(worker.index);
+    if (ReadyTasks.findInputHolder(task) instanceof ScheduledWorker holder && !holder.equals(worker)) {
+new FinishEstimator(costs, nowMillis).recordSend(task, holder); }
+task.stage.placement.addWorker(worker.index);
     task.stage.job.lastAssignmentMillis = nowMillis;
     sharePolicy.recordAssignment(task.stage.job);
     attempts.startAttempt(task, worker, reason, assignment, nowMillis);

@@ -71,6 +71,7 @@ final class Lineage {
     boolean coversAllOutputs;
     // Whether some consumer may have to run, now or after a further loss.
     boolean isPossible;
+    int depth;
 
     boolean includesOutput(ScheduledTask task) {
       return coversAllOutputs || outputs.get(task.index);
@@ -81,6 +82,7 @@ final class Lineage {
     Demand demand = demands[stage.id];
     boolean isRetained = stage.job.isRetained(stage);
     stage.mayBeNeeded = isRetained || demand.isPossible;
+stage.remainingDepth = Math.max(demand.depth, stage.job.remainingDepths.getOrDefault(stage.id, isRetained ? 1 : 0));
     if (!stage.mayBeNeeded && stage.missingSinkResultCount == 0) {
       releaseStage(stage);
       return;
@@ -107,6 +109,11 @@ final class Lineage {
         }
       } else if (task.isOutputAvailable()) {
         attempts.cancelProducers(task);
+      }
+    }
+    if (stage.outstandingTaskCount > 0) {
+      for (int producerId : stage.producerIds) {
+        demands[producerId].depth = Math.max(demands[producerId].depth, stage.remainingDepth + 1);
       }
     }
     if (!coversAncestors) {

@@ -1,4 +1,5 @@
 package dev.keelson.master.scheduler;
+import dev.keelson.protocol.control.AttemptResult;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -17,7 +18,8 @@ final class NetworkCosts {
 
   private static final long MAX_SMALL_ANSWER_BYTES = 32 << 10;
   private static final long MIN_LARGE_ANSWER_BYTES = 128 << 10;
-  private static final int MAX_SAMPLE_COUNT = 32;
+  private static final long MIN_SEND_SAMPLE_BYTES = 4 << 20;
+private static final int MAX_SAMPLE_COUNT = 32;
 
   /**
    * A low quantile of the recent samples, because pauses, cold code and other jobs only add time.
@@ -44,6 +46,19 @@ final class NetworkCosts {
 
   private final Estimate requestCost = new Estimate(1e-3, 10e-3);
   private final Estimate byteCost = new Estimate(15e-9, 100e-9);
+
+  private final Estimate sendCost = new Estimate(0, 15e-9);
+
+  /** Records the fetch of a task that has read a large input from few workers, if it has. */
+  void recordFetch(AttemptResult result) {
+    long byteCount = result.getFetchByteCount();
+    if (byteCount >= MIN_SEND_SAMPLE_BYTES && result.getFetchRequestCount() < MIN_REQUEST_COUNT) {
+      sendCost.addSample(result.getFetchTimeMicros() / 1e6 / byteCount);
+    }
+  }
+
+  /** Returns the time for which one byte occupies its only source, or 0 before a measurement. */
+  double getSendSeconds() { return  sendCost.seconds; }
 
   void recordFinishedStage(StageStatistics statistics) {
     double seconds = statistics.getMeanFetchSeconds();

@@ -37,6 +37,12 @@ final class ReadyTasks {
     return queues.containsKey(new TaskQueue(stage, AttemptReason.FIRST_RUN));
   }
 
+  /** Returns the task time of the first runs that could start now. */
+  double estimateFirstRunSeconds() {
+    return queues.keySet().stream().filter(queue -> queue.reason == AttemptReason.FIRST_RUN)
+        .mapToDouble(queue -> queue.getSize() * queue.stage.getMeanTaskSeconds()).sum();
+  }
+
   /** Returns a copy of the queues that have tasks, in dispatch order. */
   List<TaskQueue> listQueues() {
     return new ArrayList<>(queues.keySet());
@@ -82,9 +88,9 @@ final class ReadyTasks {
 
   /** Removes a task that can start now on {@code worker}; see {@link TaskQueue#pollTask}. */
   @Nullable ScheduledTask pollTask(
-      TaskQueue queue, ScheduledWorker worker, boolean allowsRemoteInput) {
+      TaskQueue queue, ScheduledWorker worker, boolean allowsRemoteInput, FinishEstimator estimator) {
     while (queue.getSize() > 0) {
-      ScheduledTask task = queue.pollTask(worker, allowsRemoteInput);
+      ScheduledTask task = queue.pollTask(worker, allowsRemoteInput, estimator);
       if (task == null) {
         return null;
       }
@@ -104,7 +110,7 @@ final class ReadyTasks {
    * Returns a usable worker that holds the largest output that only few tasks read, or owns the
    * task's partition.
    */
-  private static @Nullable ScheduledWorker findInputHolder(ScheduledTask task) {
+  static @Nullable ScheduledWorker findInputHolder(ScheduledTask task) {
     ScheduledWorker holder = findForwardedInputHolder(task);
     return holder != null ? holder : task.stage.pushedInputs.findOwner(task);
   }

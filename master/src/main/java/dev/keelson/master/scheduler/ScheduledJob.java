@@ -1,4 +1,5 @@
 package dev.keelson.master.scheduler;
+import java.util.Map;
 
 import dev.keelson.master.admission.ResourceGroup;
 import dev.keelson.protocol.control.ChosenOutputs;
@@ -38,6 +39,8 @@ final class ScheduledJob {
   final Set<StageKey> obsoleteCheckpoints = new LinkedHashSet<>();
 
   Set<Integer> retainedStageIds = Set.of();
+  // See PlanStep.remaining_depths.
+  Map<Integer, Integer> remainingDepths = Map.of();
   boolean isFullyPlanned;
   double remainingCost;
   // Whether the planner has something new to look at, and whether it is doing so.
@@ -52,6 +55,9 @@ final class ScheduledJob {
   // The first stage of the run that this step discarded.
   private int firstDiscardedStageId;
   boolean isRemoved;
+  // See SuspectPolicy.
+  boolean hasSuspectWorkers;
+  boolean awaitsSuspectWorkers;
   // Whether an event may have changed which tasks are outstanding, other than by finishing one.
   boolean isLineageStale = true;
   // Whether the job waits until the workers have reported the tasks of earlier epochs.
@@ -94,7 +100,7 @@ final class ScheduledJob {
       }
     }
     retainedStageIds = new TreeSet<>(step.getRetainedStageIdsList());
-    isFullyPlanned = step.getIsLast();
+    remainingDepths = step.getRemainingDepthsMap(); isFullyPlanned = step.getIsLast();
     remainingCost = step.getRemainingCost();
     isLineageStale = true;
   }

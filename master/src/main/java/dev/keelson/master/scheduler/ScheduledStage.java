@@ -57,6 +57,8 @@ final class ScheduledStage {
   // Whether any output may ever be read again, also by a recomputation.
   boolean mayBeNeeded = true;
   int outstandingTaskCount;
+  // The most stages that must still run in sequence after this one. Only Lineage sets it, while the job's queues are empty.
+  int remainingDepth;
   int loggedFinishedTaskCount;
   int missingSinkResultCount;
   int attemptCount;

@@ -34,6 +34,8 @@ final class ScheduledWorker {
   final Map<ScheduledStage, Integer> blockedCounts = new HashMap<>();
   // A task that must run alone. The worker gets no other task until that attempt has ended.
   @Nullable ScheduledTask isolatedTask;
+  // When it will have sent the inputs of the tasks that other workers took from it.
+  long sendEndMillis = Long.MIN_VALUE;
   final WorkerDisk disk = new WorkerDisk();
   final WorkerSpeed speed = new WorkerSpeed();
   final WorkerOutage outage = new WorkerOutage();

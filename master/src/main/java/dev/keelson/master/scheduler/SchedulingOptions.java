@@ -10,18 +10,19 @@ import java.util.Map;
  *
  * @param minRecomputationSeconds the least time that the whole cluster would need to recompute a
  *     stage for the stage to get a lineage checkpoint
+ * @param maxLostSeconds the time above which it gets one whatever that costs; infinite by default
  */
 record SchedulingOptions(
     int weight,
     long outageTimeoutMillis,
     boolean allowsCheckpoints,
-    double minRecomputationSeconds) {
+    double minRecomputationSeconds, double maxLostSeconds) {
 
   static SchedulingOptions parseOptions(Map<String, String> options) {
     return new SchedulingOptions(
         CommonOptions.WEIGHT.getValue(options),
         BatchOptions.OUTAGE_TIMEOUT.getValue(options).toMillis(),
         BatchOptions.LINEAGE_CHECKPOINT_MODE.getValue(options) != LineageCheckpointMode.OFF,
-        BatchOptions.MIN_RECOMPUTATION_SECONDS.getValue(options));
+        BatchOptions.MIN_RECOMPUTATION_SECONDS.getValue(options), BatchOptions.MAX_LOST_TIME.getValue(options).map(time -> time.toMillis() / 1e3).orElse(Double.POSITIVE_INFINITY));
   }
 }

@@ -1,4 +1,5 @@
 package dev.keelson.master.scheduler;
+import java.util.Map;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -12,11 +13,18 @@ import org.jspecify.annotations.Nullable;
 
 /** The runnable tasks of one stage that run for the same reason. */
 final class TaskQueue {
-  // Cheap stages go first: they finish quickly, and their descendants can then run beside the rest.
+  // Each stage of a sequence ends with idle slots, so the longest sequence goes first, and the other
+  // stages fill those slots. Sinks go before it, because they may be limited by their systems.
+  // See journal/schedule-estimates.md.
   static final Comparator<TaskQueue> DISPATCH_ORDER =
       Comparator.<TaskQueue, AttemptReason>comparing(queue -> queue.reason)
-          .thenComparingDouble(queue -> queue.stage.definition.getEstimatedCost())
+          .thenComparing(queue ->  queue.stage.remainingDepth > 0)
+.thenComparingInt(queue ->  -queue.stage.remainingDepth)
+.thenComparingDouble(queue -> queue.stage.definition.getEstimatedCost())
           .thenComparingInt(queue -> queue.stage.id);
+
+  // The error of the estimated speeds must not move tasks, because each move costs a transfer.
+  private static final double LATE_HOLDER_FACTOR =  1.15;
 
   final ScheduledStage stage;
   final AttemptReason reason;
@@ -84,21 +92,22 @@ final class TaskQueue {
    * @param allowsRemoteInput whether to take, if there is no other, a task that would read its
    *     input locally on another worker
    */
-  @Nullable ScheduledTask pollTask(ScheduledWorker worker, boolean allowsRemoteInput) {
+  @Nullable ScheduledTask pollTask(ScheduledWorker worker, boolean allowsRemoteInput, FinishEstimator estimator) {
     ScheduledTask task;
     if (localTasks.containsKey(worker)) {
-      task = pollLocalTask(worker, true);
+ScheduledWorker holder = findLateHolder(worker, estimator);
+task = holder == null ? pollLocalTask(worker, true) : pollLocalTask(holder, false);
     } else if (!unplacedTasks.isEmpty()) {
       task = unplacedTasks.removeFirst();
     } else if (!scans.isEmpty()) {
       task = stage.tasks[scans.removeTask(worker.shareStart, worker.shareEnd)];
     } else if (!localTasks.isEmpty() && stage.pushedInputs.hasOwners()) {
       ScheduledWorker owner = findOverloadedOwner(worker, allowsRemoteInput);
-      if (owner == null) {
+      if (owner == null || !isFasterRemotely(owner, worker, estimator)) {
         return null;
       }
       task = pollLocalTask(owner, false);
-    } else if (allowsRemoteInput && !localTasks.isEmpty()) {
+    } else if (allowsRemoteInput && tryFindBusyHolder(worker, estimator)) {
       task = pollLocalTask(localTasks.firstEntry().getKey(), false);
     } else {
       return null;
@@ -122,6 +131,50 @@ final class TaskQueue {
         countLocalTasks(owner) / owner.getSlotCount()
             > worker.slotAttempts.size() / worker.getSlotCount();
     return isIdle || hasBacklog ? owner : null;
+  }
+
+  /**
+   * Returns a holder that would finish the stage long after the others, and from which {@code worker}
+   * should take a task before its own. Sending its whole backlog at the end of the stage would take
+   * that holder much of the time that it needs to run it.
+   */
+  private @Nullable ScheduledWorker findLateHolder(ScheduledWorker worker, FinishEstimator estimator) {
+    double sendSeconds = estimator.estimateSendSeconds(stage.tasks[0]);
+    if ( sendSeconds == 0 || sendSeconds >= stage.getMeanTaskSeconds()) {
+      return null;
+    }
+    double totalSeconds = 0;
+    double maxSeconds = 0;
+    ScheduledWorker lastHolder = null;
+    for (ScheduledWorker holder : localTasks.keySet()) {
+      double seconds = estimator.estimateBacklogSeconds(stage, holder, countLocalTasks(holder));
+      totalSeconds += seconds;
+      if (seconds > maxSeconds && estimator.getSendBacklogSeconds(holder) < stage.getMeanTaskSeconds()) {
+        maxSeconds = seconds;
+        lastHolder = holder;
+      }
+    }
+    double meanSeconds = totalSeconds / localTasks.size();
+    boolean isLate = maxSeconds > LATE_HOLDER_FACTOR * meanSeconds + stage.getMeanTaskSeconds() + sendSeconds;
+    return isLate && estimator.estimateBacklogSeconds(stage, worker, countLocalTasks(worker)) <= meanSeconds
+        ? lastHolder : null;
+  }
+
+  /** Rotates the holders until the first is one from which {@code worker} should take a task. */
+  private boolean tryFindBusyHolder(ScheduledWorker worker, FinishEstimator estimator) {
+    for (int count = localTasks.size(); count > 0; count--) {
+      Map.Entry<ScheduledWorker, Deque<ScheduledTask>> first = localTasks.firstEntry();
+      if (isFasterRemotely(first.getKey(), worker, estimator)) {
+        return true;
+      }
+      localTasks.putLast(first.getKey(), first.getValue());
+    }
+    return false;
+  }
+
+  private boolean isFasterRemotely(ScheduledWorker holder, ScheduledWorker worker, FinishEstimator estimator) {
+    Deque<ScheduledTask> tasks = Objects.requireNonNull(localTasks.get(holder));
+    return estimator.isFasterRemotely(tasks.getLast(), holder, tasks.size(), worker);
   }
 
   private ScheduledWorker findBusiestHolder() {

@@ -17,6 +17,7 @@ final class InputFetch {
   private double mapBytes;
   // When the CPUs of the reader and its sources have transferred the maps fetched so far.
   long readyMillis;
+ long byteCount; int requestCount;
 
   InputFetch(StageKey stage, int mapStart, int mapEnd) {
     this.stage = stage;
@@ -33,7 +34,7 @@ final class InputFetch {
 
   private void chargeTransfer(SimulatedHost source, int mapCount) {
     if (reader != null && reader.transferMillisPerByte > 0 && !source.equals(reader) && mapCount > 0) {
-      long nowMillis = reader.worker.cluster.events.getNowMillis();
+      requestCount++; byteCount += (long) (mapCount * mapBytes); long nowMillis = reader.worker.cluster.events.getNowMillis();
       readyMillis = Math.max(readyMillis, source.reserveCpu(mapCount * mapBytes, nowMillis));
       readyMillis = Math.max(readyMillis, reader.reserveCpu(mapCount * mapBytes, nowMillis));
     }

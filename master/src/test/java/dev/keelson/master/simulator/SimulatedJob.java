@@ -180,9 +180,15 @@ final class SimulatedJob {
             .addAllStages(stages.subList(start, end))
             .setIsLast(end == stageCount)
             .setRemainingCost(stages.stream().skip(end).mapToDouble(Stage::getEstimatedCost).sum());
+    int[] depths = new int[stages.size()];
+    for (int readerId = stageCount - 1; readerId >= end; readerId--) {
+      for (JobShape.Input input : shape.stages.get(readerId).inputs()) {
+        depths[input.stageId()] = Math.max(depths[input.stageId()], depths[readerId] + 1);
+      }
+    }
     for (int stageId = 0; stageId < end; stageId++) {
       if (shape.findLastReader(stageId) >= end) {
-        step.addRetainedStageIds(stageId);
+        step.addRetainedStageIds(stageId).putRemainingDepths(stageId, depths[stageId]);
       }
     }
     if (isQuery) {

@@ -371,6 +371,7 @@ boolean isIdle() {
     }
     if (assignment.getKind() != Assignment.Kind.COMPUTE) {
       boolean isUpload = assignment.getKind() == Assignment.Kind.UPLOAD;
+host.reserveCpu((double) getJob(run).getOutputBytes(stage.getStage().getStageId()) * Math.max(1, assignment.getUploadTaskIndexesCount()), cluster.events.getNowMillis());
       long copyMillis =
           getJob(run)
               .getCopyMillis(stage.getStage(), Math.max(1, assignment.getUploadTaskIndexesCount()));
@@ -616,7 +617,8 @@ fetch.setTransferCost(host, getJob(run).getOutputBytes(stageId) / Math.max(1, re
             .setDigest(value)
             .setRunTimeMicros(1000 * (host.transferMillisPerByte > 0 ? cluster.events.getNowMillis() - run.startMillis : durationMillis))
  .setFetchTimeMicros(cluster.reportedRequestMicros * requestCount + 1000 * Math.max(0, run.getReadyMillis() - run.assignmentMillis))
-            .setFetchRequestCount(requestCount)
+            .setFetchRequestCount(host.transferMillisPerByte > 0 ? run.inputs.stream().mapToInt(input -> input.requestCount).sum() : requestCount)
+.setFetchByteCount(run.inputs.stream().filter(input -> !broadcasts.containsValue(input)).mapToLong(input -> input.byteCount).sum())
             .setReadsAhead(cluster.reportsReadAhead)
             .setHasRunSinks(!run.assignment.getSkipsSinks());
     List<PlanNode> nodes = run.stage.getFragment().getNodesList();

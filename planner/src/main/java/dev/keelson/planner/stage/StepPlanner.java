@@ -1,4 +1,6 @@
 package dev.keelson.planner.stage;
+import java.util.TreeMap;
+import java.util.HashMap;
 
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
@@ -47,12 +49,30 @@ public final class StepPlanner {
         .distinct()
         .sorted()
         .forEach(step::addRetainedStageIds);
-    RowEstimator estimator = plan.createEstimator();
-    return Optional.of(
+    step.putAllRemainingDepths(computeRemainingDepths(remainingNodes));
+ RowEstimator estimator = plan.createEstimator(); return Optional.of(
         step.setPlannerState(plan.encodeState())
             .setIsLast(remainingNodes.isEmpty())
             .setRemainingCost(CostModel.estimateSeconds(remainingNodes, 0, estimator))
             .build());
+  }
+
+  /** Returns {@link PlanStep#getRemainingDepthsMap}. In {@code nodes}, inputs precede their consumers. */
+  private static Map<Integer, Integer> computeRemainingDepths(List<LogicalNode> nodes) {
+    Map<LogicalNode, Integer> depthsByNode = new HashMap<>();
+    Map<Integer, Integer> depthsByStageId = new TreeMap<>();
+    for (LogicalNode node : nodes.reversed()) {
+      int depth = depthsByNode.getOrDefault(node, 1)
+              + switch (node.getKind()) {
+                case AGGREGATE, JOIN, SORT, WINDOW, TOP_RANK, RECURSION -> 1;
+                default -> 0;
+              };
+      node.getInputs().forEach(input -> depthsByNode.merge(input, depth, Math::max));
+      if (node.getOperator().hasExchangeRead()) {
+        depthsByStageId.merge(RemainingPlan.getExchangeId(node).getStageId(), depth, Math::max);
+      }
+    }
+    return depthsByStageId;
   }
 
   /** Unrolls {@code node} if it is a recursion, for as long as its new rows are measured. */
