@@ -33,6 +33,8 @@ final class Attempt {
   boolean isBlockExplained;
   // Whether the worker must be told to ask again once all inputs are available.
   boolean needsAnnouncement;
+  // The bytes of its input that one other worker sends; see FinishEstimator.
+  long sentBytes;
   boolean isSlow;
   // Since when the attempt has run, and waits only for the uploads of its sinks' files.
   long uploadStartMillis = NEVER;

@@ -74,6 +74,7 @@ final class AttemptTracker {
     outbox.getWorkerCommand(worker, assignment.getTask()).addAssignments(assignment.setAttempt(id));
     Attempt attempt =
         new Attempt(id, assignment.getKind(), task, worker, reason, assignment.getPriority());
+    new FinishEstimator(nowMillis).recordAssignment(attempt);
     attempt.isIsolated = assignment.getIsIsolated();
     if (attempt.isIsolated) {
       stage.job.failureLog.recordChange(task);

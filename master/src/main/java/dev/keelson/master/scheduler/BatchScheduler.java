@@ -94,7 +94,7 @@ public final class BatchScheduler {
     results = new ResultRecorder(attempts, failurePolicy, lineage, networkCosts, outbox);
     reports =
         new ReportHandler(jobs, workers, attempts, results, subscriptions, failurePolicy, outbox);
-    dispatcher = new Dispatcher(workers, attempts, networkCosts);
+    dispatcher = new Dispatcher(workers, attempts);
     monitor = new AttemptMonitor(workers, attempts, outbox);
     stuckReaders = new StuckReaderResolver(workers, attempts, failurePolicy, outbox);
     OutputCopier copier = new OutputCopier(workers, attempts);
@@ -303,17 +303,19 @@ public final class BatchScheduler {
       monitor.announceOutputs();
     }
     dispatcher.dispatchTasks(jobs.values(), nowMillis);
-    if (nowMillis >= nextRebalanceMillis && !jobs.isEmpty()) {
+    if ((nowMillis >= nextRebalanceMillis && !jobs.isEmpty())
+        || dispatcher.hasDeferredSlackTasks()) {
       nextRebalanceMillis =
           nowMillis
               + Math.max(
                   REBALANCE_INTERVAL_MILLIS,
                   workers.getWorkers().size() / REBALANCED_WORKERS_PER_MILLI);
-      dispatcher.rebalanceQueues(nowMillis);
+      dispatcher.rebalanceQueues(networkCosts, nowMillis);
+      dispatcher.dispatchSlackTasks();
     }
     if (isMaintenanceDue) {
-      jobs.values().forEach(job -> SuspectPolicy.updateWait(job, workers));
-jobs.values().forEach(job -> FinishedTaskLog.logProgress(job, outbox, nowMillis));
+
+      jobs.values().forEach(job -> FinishedTaskLog.logProgress(job, outbox, nowMillis));
       jobs.values().forEach(job -> pushPlanner.advanceTransfers(job, nowMillis));
       jobs.values().forEach(job -> checkpointer.advanceCheckpoints(job, nowMillis));
       outputEvacuator.evacuateOutputs(jobs.values(), nowMillis);
@@ -338,6 +340,7 @@ jobs.values().forEach(job -> FinishedTaskLog.logProgress(job, outbox, nowMillis)
     var _ = advanceJobs(earlyJobs);
     earlyJobs.removeIf(job -> job.isRemoved);
     dispatcher.dispatchTasks(earlyJobs, nowMillis);
+    dispatcher.dispatchSlackTasks();
   }
 
   /** Returns whether the lineage of one of {@code activeJobs} was stale. */
@@ -377,10 +380,9 @@ jobs.values().forEach(job -> FinishedTaskLog.logProgress(job, outbox, nowMillis)
       completeJob(job);
       return;
     }
-    while (job.isLineageStale) {
-SuspectPolicy.updateSuspects(job, workers);
-lineage.analyzeJob(job, workers.getUsableWorkers(), networkCosts);
-SuspectPolicy.updateWait(job, workers); }
+    if (job.isLineageStale) {
+      lineage.analyzeJob(job, workers.getUsableWorkers(), networkCosts, nowMillis);
+    }
     if ((job.needsPlanning || job.isRestarting) && job.canPlan() && workers.getSlotCount() > 0) {
       requestPlanStep(job);
     }

@@ -40,15 +40,18 @@ final class Dispatcher {
   private final WorkerPool workers;
   private final AttemptTracker attempts;
   private final TaskIsolator isolator;
-private final NetworkCosts costs;
+
   // The state of one call of dispatchTasks.
   private final List<ScheduledJob> readyJobs = new ArrayList<>();
   private final Map<TaskQueue, Double> queueDepths = new HashMap<>();
   private RecoveryBudget recoveryBudget;
   private SharePolicy sharePolicy = new SharePolicy(List.of(), 0);
   private long nowMillis;
+  // See hasSlack.
+  private boolean allowsSlackTasks;
+  private boolean hasDeferredSlackTasks;
 
-  Dispatcher(WorkerPool workers, AttemptTracker attempts, NetworkCosts costs) { this.costs = costs;
+  Dispatcher(WorkerPool workers, AttemptTracker attempts) {
     this.workers = workers;
     this.attempts = attempts;
     recoveryBudget = new RecoveryBudget(List.of(), workers, attempts);
@@ -62,6 +65,7 @@ private final NetworkCosts costs;
   void dispatchTasks(Collection<ScheduledJob> jobs, long nowMillis) {
     this.nowMillis = nowMillis;
     readyJobs.clear();
+    hasDeferredSlackTasks = false;
     queueDepths.clear();
     recoveryBudget = new RecoveryBudget(jobs, workers, attempts);
     sharePolicy = new SharePolicy(jobs, workers.getSlotCount());
@@ -95,6 +99,27 @@ private final NetworkCosts costs;
     jobs.forEach(job -> job.vacatedWorkers.clear());
   }
 
+  /**
+   * Returns whether the last {@link #dispatchTasks} has left idle slots to {@link
+   * #dispatchSlackTasks}.
+   */
+  boolean hasDeferredSlackTasks() {
+    return hasDeferredSlackTasks;
+  }
+
+  /**
+   * Fills the slots that are still idle after {@link #rebalanceQueues} with the tasks of stages
+   * that have slack.
+   */
+  void dispatchSlackTasks() {
+    if (hasDeferredSlackTasks) {
+      allowsSlackTasks = true;
+      fillIdleSlots(workers.listShortQueueWorkers(), false);
+      fillIdleSlots(workers.listShortQueueWorkers(), true);
+      allowsSlackTasks = false;
+    }
+  }
+
   boolean isAtGroupLimit(ScheduledJob job) {
     return sharePolicy.isAtLimit(job);
   }
@@ -105,7 +130,7 @@ private final NetworkCosts costs;
   }
 
   /** Moves attempts that wait in a long queue to workers with idle slots. */
-  void rebalanceQueues(long nowMillis) {
+  void rebalanceQueues(NetworkCosts costs, long nowMillis) {
     this.nowMillis = nowMillis;
     List<ScheduledWorker> sources = new ArrayList<>();
     List<ScheduledWorker> targets = new ArrayList<>();
@@ -246,7 +271,12 @@ private final NetworkCosts costs;
     for (ScheduledJob job : readyJobs) {
       for (TaskQueue queue : job.readyTasks.listQueues()) {
         boolean isBackup = queue.reason == AttemptReason.BACKUP;
-        if ((worker.hasIdleSlot() || !(isBackup || hasSlack(queue.stage))) && worker.acceptsTasksOf(queue.stage)
+        if (!isBackup && !allowsSlackTasks && hasSlack(queue.stage)) {
+          hasDeferredSlackTasks |= worker.hasIdleSlot();
+          continue;
+        }
+        if ((worker.hasIdleSlot() || !isBackup)
+            && worker.acceptsTasksOf(queue.stage)
             && tryAssignTask(
                 queue, worker, allowsRemoteInput, isBackup ? BACKUP_PRIORITY : NORMAL_PRIORITY)) {
           return queue;
@@ -257,15 +287,20 @@ private final NetworkCosts costs;
   }
 
   /**
-   * Returns whether {@code stage} should only fill the slots that the last tasks of a longer sequence leave
-   * idle. Its queued tasks would delay the next stage of that sequence, and leave no work for its end.
+   * Returns whether {@code stage} should only fill the slots that the last tasks of a longer
+   * sequence leave idle. Its queued tasks would delay the next stage of that sequence, and leave no
+   * work for its end.
    */
   private static boolean hasSlack(ScheduledStage stage) {
-    return  stage.remainingDepth > 0
+    return !stage.isReadyLeaf
         && stage.getMeanTaskSeconds() > MAX_LOCAL_QUEUE_SECONDS
         && !stage.readsAhead
         && stage.job.stages.stream()
-            .anyMatch(other -> other.remainingDepth > stage.remainingDepth && other.attemptCount > 0 && other.outstandingTaskCount > 0);
+            .anyMatch(
+                other ->
+                    other.remainingDepth > stage.remainingDepth
+                        && other.attemptCount > 0
+                        && other.outstandingTaskCount > other.uploads.getCount());
   }
 
   /** Puts tiny stages, and the tasks of a job below its fair share, ahead of the queued tasks. */
@@ -327,7 +362,8 @@ private final NetworkCosts costs;
         || (queue.reason != AttemptReason.FIRST_RUN && isRecoveryThrottled(job))) {
       return false;
     }
-    ScheduledTask task = job.readyTasks.pollTask(queue, worker, allowsRemoteInput, new FinishEstimator(costs, nowMillis));
+    ScheduledTask task =
+        job.readyTasks.pollTask(queue, worker, allowsRemoteInput, new FinishEstimator(nowMillis));
     if (task == null) {
       return false;
     }
@@ -361,9 +397,8 @@ private final NetworkCosts costs;
     if (reason == AttemptReason.BACKUP) {
       task.stage.job.backupAttemptCount++;
     }
-    if (ReadyTasks.findInputHolder(task) instanceof ScheduledWorker holder && !holder.equals(worker)) {
-new FinishEstimator(costs, nowMillis).recordSend(task, holder); }
-task.stage.placement.addWorker(worker.index);
+
+    task.stage.placement.addWorker(worker.index);
     task.stage.job.lastAssignmentMillis = nowMillis;
     sharePolicy.recordAssignment(task.stage.job);
     attempts.startAttempt(task, worker, reason, assignment, nowMillis);

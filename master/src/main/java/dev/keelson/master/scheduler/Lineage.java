@@ -28,13 +28,16 @@ final class Lineage {
     this.outbox = outbox;
   }
 
-  void analyzeJob(ScheduledJob job, List<ScheduledWorker> usableWorkers, NetworkCosts costs) {
+  void analyzeJob(ScheduledJob job, List<ScheduledWorker> usableWorkers, NetworkCosts costs, long nowMillis) {
     job.readyTasks.clear();
     Demand[] demands = new Demand[job.stages.size()];
     Arrays.setAll(demands, _ -> new Demand());
     for (ScheduledStage stage : job.stages.reversed()) {
-      analyzeStage(stage, demands);
-    }
+      analyzeStage(stage, demands); }
+// Frequent losses leave enough idle slots, and a stage that is deferred loses its inputs meanwhile.
+if (workers.getLossRate().getLossesPerSecond(nowMillis) * job.getEstimatedSeconds() > workers.getSlotCount()) {
+  for (ScheduledStage stage : job.stages) { stage.remainingDepth = 0; stage.isReadyLeaf = false; }
+}
     for (ScheduledStage stage : job.stages) {
       if (stage.outstandingTaskCount > 0) {
         stage.placement.updatePlacement(usableWorkers, costs);
@@ -82,7 +85,12 @@ final class Lineage {
     Demand demand = demands[stage.id];
     boolean isRetained = stage.job.isRetained(stage);
     stage.mayBeNeeded = isRetained || demand.isPossible;
-stage.remainingDepth = Math.max(demand.depth, stage.job.remainingDepths.getOrDefault(stage.id, isRetained ? 1 : 0));
+    stage.remainingDepth =
+        Math.max(
+            demand.depth, stage.job.remainingDepths.getOrDefault(stage.id, isRetained ? 1 : 0));
+    stage.isReadyLeaf =
+        stage.remainingDepth == 0
+            && stage.getProducers().stream().allMatch(ScheduledStage::isFinished);
     if (!stage.mayBeNeeded && stage.missingSinkResultCount == 0) {
       releaseStage(stage);
       return;

@@ -192,7 +192,8 @@ final class LineageCheckpointer {
   private boolean isWorthLoggingSinks(ScheduledJob job) {
     double taskSeconds =
         job.stages.stream().mapToDouble(stage -> stage.statistics.getFirstRunSeconds()).sum();
-    return taskSeconds / workers.getSlotCount() >= job.options.minRecomputationSeconds() || exceedsMaxLostTime(job, taskSeconds);
+    return taskSeconds / workers.getSlotCount() >= job.options.minRecomputationSeconds()
+        || exceedsMaxLostTime(job, taskSeconds);
   }
 
   private void logSinkCheckpoint(ScheduledStage stage) {
@@ -272,11 +273,11 @@ final class LineageCheckpointer {
   }
 
   /**
-   * Starts the checkpoints that {@code batch.max-lost-time} or frequent losses of workers justify, also those of unfinished stages
-   * and during a recovery, and returns their stages. A recovery that takes longer than the time
-   * between two losses is interrupted, so its expected duration grows exponentially with the loss
-   * rate. So does the share of a stage's lineage that its copy may cost. See
-   * journal/preemptible-workers.md.
+   * Starts the checkpoints that {@code batch.max-lost-time} or frequent losses of workers justify,
+   * also those of unfinished stages and during a recovery, and returns their stages. A recovery
+   * that takes longer than the time between two losses is interrupted, so its expected duration
+   * grows exponentially with the loss rate. So does the share of a stage's lineage that its copy
+   * may cost. See journal/preemptible-workers.md.
    */
   private Set<ScheduledStage> startUrgentCheckpoints(ScheduledJob job, long nowMillis) {
     double lossesPerSecond = workers.getLossRate().getLossesPerSecond(nowMillis);
@@ -291,7 +292,11 @@ final class LineageCheckpointer {
       if ((stage.outstandingTaskCount > 0 || readStageIds.get(stage.id))
           && (canStartCheckpoint(stage) || stage.checkpointState == CheckpointState.COPYING)
           && stage.statistics.getFinishedTaskCount() > 0
-          && (exceedsMaxLostTime(job, costs.getLineageSeconds(stage)) || (lossesPerSecond > 0 && estimateCopySeconds(stage, nowMillis) <= Math.expm1(lossesPerSecond * costs.getWallSeconds(stage)) * costs.getLineageSeconds(stage)))) {
+          && (exceedsMaxLostTime(job, costs.getLineageSeconds(stage))
+              || (lossesPerSecond > 0
+                  && estimateCopySeconds(stage, nowMillis)
+                      <= Math.expm1(lossesPerSecond * costs.getWallSeconds(stage))
+                          * costs.getLineageSeconds(stage)))) {
         stage.checkpointState = CheckpointState.COPYING;
         stages.add(stage);
       }
@@ -339,6 +344,8 @@ final class LineageCheckpointer {
     double wallSeconds =
         lineageSeconds / workers.getSlotCount() + maxDepth * RecoveryCosts.STAGE_LATENCY_SECONDS;
     double minSeconds = job.options.minRecomputationSeconds();
-    return minSeconds == 0 || exceedsMaxLostTime(job, lineageSeconds) || (wallSeconds >= minSeconds && copySeconds <= maxCostShare * lineageSeconds);
+    return minSeconds == 0
+        || exceedsMaxLostTime(job, lineageSeconds)
+        || (wallSeconds >= minSeconds && copySeconds <= maxCostShare * lineageSeconds);
   }
 }

@@ -20,9 +20,13 @@ record MovePolicy(NetworkCosts costs, int clusterSlotCount, long nowMillis) {
     int meanShare =
         Math.ceilDiv(lastTask.stage.tasks.length, clusterSlotCount) * target.getSlotCount();
     int count = Math.min(meanShare, countWorthMoving(lastTask, source, target));
-    if (count > 0 && source.equals(ReadyTasks.findInputHolder(lastTask))
-&& !new FinishEstimator(costs, nowMillis).isFasterRemotely(lastTask, source, 0, target)) { return List.of(); }
-return count == 0 ? List.of()
+    if (count > 0) {
+      count =
+          Math.min(
+              count, new FinishEstimator(nowMillis).countSendableTasks(lastTask, source, target));
+    }
+    return count == 0
+        ? List.of()
         : source.slotAttempts.reversed().stream()
             .limit(count)
             .takeWhile(

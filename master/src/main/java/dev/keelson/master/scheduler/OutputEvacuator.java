@@ -20,6 +20,9 @@ final class OutputEvacuator {
   // The copies from one worker share its bandwidth, so with all in flight none might finish.
   private static final long MAX_IN_FLIGHT_BYTES = 256 << 20;
   private static final int MIN_IN_FLIGHT_COUNT = 2;
+  // Outputs stay readable while they are copied, whereas readers wait for a recovery, whose
+  // estimate also omits its transfers. See journal/gray-failures.md.
+  private static final double MAX_COPY_TO_RECOVERY_RATIO = 3;
 
   /**
    * An output without a copy on a worker that retains it.
@@ -154,7 +157,7 @@ final class OutputEvacuator {
 
   /**
    * Returns whether to give up the {@code outputs} of a slow worker. The time that the copies have
-   * taken counts too, so a wrong rate costs at most as much again as the recomputation.
+   * taken counts too, so a wrong rate costs a bounded multiple of the recomputation.
    */
   private static boolean isRecomputationFaster(
       ScheduledWorker source, List<Output> outputs, long nowMillis) {
@@ -169,7 +172,8 @@ final class OutputEvacuator {
         (nowMillis - source.evacuationStartMillis) / 1e3
             + outputs.stream().mapToLong(output -> output.task().stage.estimateOutputBytes(1)).sum()
                 / source.status.exclusion().orElseThrow().outputBytesPerSecond();
-    return outputs.stream().allMatch(output -> output.recoverySeconds() < copySeconds);
+    return outputs.stream()
+        .allMatch(output -> MAX_COPY_TO_RECOVERY_RATIO * output.recoverySeconds() < copySeconds);
   }
 
   private void startReplications(

@@ -37,12 +37,6 @@ final class ReadyTasks {
     return queues.containsKey(new TaskQueue(stage, AttemptReason.FIRST_RUN));
   }
 
-  /** Returns the task time of the first runs that could start now. */
-  double estimateFirstRunSeconds() {
-    return queues.keySet().stream().filter(queue -> queue.reason == AttemptReason.FIRST_RUN)
-        .mapToDouble(queue -> queue.getSize() * queue.stage.getMeanTaskSeconds()).sum();
-  }
-
   /** Returns a copy of the queues that have tasks, in dispatch order. */
   List<TaskQueue> listQueues() {
     return new ArrayList<>(queues.keySet());
@@ -88,7 +82,10 @@ final class ReadyTasks {
 
   /** Removes a task that can start now on {@code worker}; see {@link TaskQueue#pollTask}. */
   @Nullable ScheduledTask pollTask(
-      TaskQueue queue, ScheduledWorker worker, boolean allowsRemoteInput, FinishEstimator estimator) {
+      TaskQueue queue,
+      ScheduledWorker worker,
+      boolean allowsRemoteInput,
+      FinishEstimator estimator) {
     while (queue.getSize() > 0) {
       ScheduledTask task = queue.pollTask(worker, allowsRemoteInput, estimator);
       if (task == null) {

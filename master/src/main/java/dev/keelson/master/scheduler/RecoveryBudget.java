@@ -75,7 +75,7 @@ final class RecoveryBudget {
   private static int countReruns(ScheduledJob job) {
     return job.stages.stream()
         .filter(ScheduledStage::isFinished)
-        .mapToInt(stage -> stage.outstandingTaskCount)
+        .mapToInt(stage -> stage.outstandingTaskCount - stage.uploads.getCount())
         .sum();
   }
 

@@ -212,6 +212,7 @@ final class ReportHandler {
           && attempt.kind == Assignment.Kind.COMPUTE
           && task.stage.statistics.getFinishedTaskCount() > 0) {
         workers.recordRunTime(worker, task, result.getRunTimeMicros() / 1e6);
+        FinishEstimator.recordResult(attempt, result);
       }
       results.recordResult(task, worker, result, isNew, nowMillis);
     }

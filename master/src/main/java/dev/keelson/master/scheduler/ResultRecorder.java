@@ -151,7 +151,7 @@ final class ResultRecorder {
     if (result.getKind() == Assignment.Kind.COMPUTE) {
       stage.broadcastHolders.addWorker(reported.copy().worker());
     }
-    stage.readsAhead |= result.getReadsAhead(); networkCosts.recordFetch(result);
+    stage.readsAhead |= result.getReadsAhead();
     boolean holdsOutput = result.getExchangesCount() > 0;
     if (task.exchangeRowCounts == null && (holdsOutput || !stage.hasExchanges())) {
       task.exchangeRowCounts = stage.statistics.recordFirstResult(result, nowMillis);

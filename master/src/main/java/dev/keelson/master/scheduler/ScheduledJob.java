@@ -1,5 +1,4 @@
 package dev.keelson.master.scheduler;
-import java.util.Map;
 
 import dev.keelson.master.admission.ResourceGroup;
 import dev.keelson.protocol.control.ChosenOutputs;
@@ -13,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +27,9 @@ final class ScheduledJob {
   // Indexed by stage id, which is a topological order.
   final List<ScheduledStage> stages = new ArrayList<>();
   final ReadyTasks readyTasks = new ReadyTasks();
+  // The time for which a byte occupies a worker that sends a task's input to another one. A high
+  // cost prevents the transfers that would measure it again, so each job measures its own.
+  final CostEstimate sendCost = new CostEstimate(10e-9, 50e-9);
   final FailureLog failureLog = new FailureLog();
   // Tasks that wait for the end of a retry delay.
   final Set<ScheduledTask> delayedTasks = new LinkedHashSet<>();
@@ -55,9 +58,7 @@ final class ScheduledJob {
   // The first stage of the run that this step discarded.
   private int firstDiscardedStageId;
   boolean isRemoved;
-  // See SuspectPolicy.
-  boolean hasSuspectWorkers;
-  boolean awaitsSuspectWorkers;
+
   // Whether an event may have changed which tasks are outstanding, other than by finishing one.
   boolean isLineageStale = true;
   // Whether the job waits until the workers have reported the tasks of earlier epochs.
@@ -100,7 +101,8 @@ final class ScheduledJob {
       }
     }
     retainedStageIds = new TreeSet<>(step.getRetainedStageIdsList());
-    remainingDepths = step.getRemainingDepthsMap(); isFullyPlanned = step.getIsLast();
+    remainingDepths = step.getRemainingDepthsMap();
+    isFullyPlanned = step.getIsLast();
     remainingCost = step.getRemainingCost();
     isLineageStale = true;
   }

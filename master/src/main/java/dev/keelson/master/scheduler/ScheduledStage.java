@@ -57,8 +57,11 @@ final class ScheduledStage {
   // Whether any output may ever be read again, also by a recomputation.
   boolean mayBeNeeded = true;
   int outstandingTaskCount;
-  // The most stages that must still run in sequence after this one. Only Lineage sets it, while the job's queues are empty.
+  // The most stages that must still run in sequence after this one. Only Lineage sets it, while the
+  // job's queues are empty.
   int remainingDepth;
+  // Whether no stage follows it, and all that it reads have finished. Lineage sets it likewise.
+  boolean isReadyLeaf;
   int loggedFinishedTaskCount;
   int missingSinkResultCount;
   int attemptCount;

@@ -157,7 +157,7 @@ final class ScheduledTask {
     }
     // A backup with the chosen digest replaces a suspect worker's copy. With another digest it
     // would discard the descendants, which a pause must not cause.
- return !(stage.hasDivergentRerun || stage.job.awaitsSuspectWorkers) || canDownload() || needsSinks() || !hasCopyOnSuspectWorker();
+    return !stage.hasDivergentRerun || canDownload() || needsSinks() || !hasCopyOnSuspectWorker();
   }
 
   /** Returns whether an attempt that computes this task will still have to fetch inputs. */

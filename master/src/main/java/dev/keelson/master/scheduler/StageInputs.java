@@ -16,6 +16,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.ToDoubleFunction;
 
 /** The slices that a stage's tasks read. A <em>shuffle</em> is a slice of all of several maps. */
 final class StageInputs {
@@ -82,6 +83,27 @@ final class StageInputs {
   }
 
   long estimateBytes(ScheduledTask task) {
+    return estimateBytes(task, _ -> 1);
+  }
+
+  /** Estimates the part of the input that {@code holder} has as whole outputs or as runs. */
+  long estimateHeldBytes(ScheduledTask task, ScheduledWorker holder) {
+    return estimateBytes(
+        task,
+        slice -> {
+          if (stage.pushedInputs.findOwnership(task, slice) instanceof Ownership ownership) {
+            List<ScheduledWorker> owners = ownership.listOwners();
+            return owners.contains(holder) ? 1.0 / owners.size() : 0;
+          }
+          OutputCopy copy =
+              slice.getMapEnd() - slice.getMapStart() == 1
+                  ? stage.getProducer(slice).tasks[slice.getMapStart()].findReachableCopy()
+                  : null;
+          return copy != null && copy.worker().equals(holder) ? 1 : 0;
+        });
+  }
+
+  private long estimateBytes(ScheduledTask task, ToDoubleFunction<ExchangeSlice> sliceShares) {
     double byteCount = 0;
     for (ExchangeSlice slice : task.getDefinition().getSlicesList()) {
       ExchangeId exchange = stage.getExchange(slice.getNodeIndex());
@@ -97,7 +119,8 @@ final class StageInputs {
               producer.statistics.getPartitionCount(exchange),
               partitioning.getPartitionCount() * partitioning.getSubPartitionCount());
       byteCount +=
-          mapShare
+          sliceShares.applyAsDouble(slice)
+              * mapShare
               * producer.statistics.getByteCount(exchange)
               * (slice.getPartitionEnd() - slice.getPartitionStart())
               / partitionCount;

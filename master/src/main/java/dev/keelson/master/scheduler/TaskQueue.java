@@ -1,5 +1,4 @@
 package dev.keelson.master.scheduler;
-import java.util.Map;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -8,23 +7,22 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The runnable tasks of one stage that run for the same reason. */
 final class TaskQueue {
-  // Each stage of a sequence ends with idle slots, so the longest sequence goes first, and the other
+  // Each stage of a sequence ends with idle slots, so the longest sequence goes first, and the
+  // other
   // stages fill those slots. Sinks go before it, because they may be limited by their systems.
   // See journal/schedule-estimates.md.
   static final Comparator<TaskQueue> DISPATCH_ORDER =
       Comparator.<TaskQueue, AttemptReason>comparing(queue -> queue.reason)
-          .thenComparing(queue ->  queue.stage.remainingDepth > 0)
-.thenComparingInt(queue ->  -queue.stage.remainingDepth)
-.thenComparingDouble(queue -> queue.stage.definition.getEstimatedCost())
+          .thenComparing(queue -> !queue.stage.isReadyLeaf)
+          .thenComparingInt(queue -> -queue.stage.remainingDepth)
+          .thenComparingDouble(queue -> queue.stage.definition.getEstimatedCost())
           .thenComparingInt(queue -> queue.stage.id);
-
-  // The error of the estimated speeds must not move tasks, because each move costs a transfer.
-  private static final double LATE_HOLDER_FACTOR =  1.15;
 
   final ScheduledStage stage;
   final AttemptReason reason;
@@ -92,11 +90,11 @@ final class TaskQueue {
    * @param allowsRemoteInput whether to take, if there is no other, a task that would read its
    *     input locally on another worker
    */
-  @Nullable ScheduledTask pollTask(ScheduledWorker worker, boolean allowsRemoteInput, FinishEstimator estimator) {
+  @Nullable ScheduledTask pollTask(
+      ScheduledWorker worker, boolean allowsRemoteInput, FinishEstimator estimator) {
     ScheduledTask task;
     if (localTasks.containsKey(worker)) {
-ScheduledWorker holder = findLateHolder(worker, estimator);
-task = holder == null ? pollLocalTask(worker, true) : pollLocalTask(holder, false);
+      task = pollLocalTask(worker, true);
     } else if (!unplacedTasks.isEmpty()) {
       task = unplacedTasks.removeFirst();
     } else if (!scans.isEmpty()) {
@@ -133,33 +131,6 @@ task = holder == null ? pollLocalTask(worker, true) : pollLocalTask(holder, fals
     return isIdle || hasBacklog ? owner : null;
   }
 
-  /**
-   * Returns a holder that would finish the stage long after the others, and from which {@code worker}
-   * should take a task before its own. Sending its whole backlog at the end of the stage would take
-   * that holder much of the time that it needs to run it.
-   */
-  private @Nullable ScheduledWorker findLateHolder(ScheduledWorker worker, FinishEstimator estimator) {
-    double sendSeconds = estimator.estimateSendSeconds(stage.tasks[0]);
-    if ( sendSeconds == 0 || sendSeconds >= stage.getMeanTaskSeconds()) {
-      return null;
-    }
-    double totalSeconds = 0;
-    double maxSeconds = 0;
-    ScheduledWorker lastHolder = null;
-    for (ScheduledWorker holder : localTasks.keySet()) {
-      double seconds = estimator.estimateBacklogSeconds(stage, holder, countLocalTasks(holder));
-      totalSeconds += seconds;
-      if (seconds > maxSeconds && estimator.getSendBacklogSeconds(holder) < stage.getMeanTaskSeconds()) {
-        maxSeconds = seconds;
-        lastHolder = holder;
-      }
-    }
-    double meanSeconds = totalSeconds / localTasks.size();
-    boolean isLate = maxSeconds > LATE_HOLDER_FACTOR * meanSeconds + stage.getMeanTaskSeconds() + sendSeconds;
-    return isLate && estimator.estimateBacklogSeconds(stage, worker, countLocalTasks(worker)) <= meanSeconds
-        ? lastHolder : null;
-  }
-
   /** Rotates the holders until the first is one from which {@code worker} should take a task. */
   private boolean tryFindBusyHolder(ScheduledWorker worker, FinishEstimator estimator) {
     for (int count = localTasks.size(); count > 0; count--) {
@@ -172,7 +143,8 @@ task = holder == null ? pollLocalTask(worker, true) : pollLocalTask(holder, fals
     return false;
   }
 
-  private boolean isFasterRemotely(ScheduledWorker holder, ScheduledWorker worker, FinishEstimator estimator) {
+  private boolean isFasterRemotely(
+      ScheduledWorker holder, ScheduledWorker worker, FinishEstimator estimator) {
     Deque<ScheduledTask> tasks = Objects.requireNonNull(localTasks.get(holder));
     return estimator.isFasterRemotely(tasks.getLast(), holder, tasks.size(), worker);
   }

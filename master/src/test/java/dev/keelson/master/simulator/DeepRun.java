@@ -14,6 +14,9 @@ import java.util.Map;
  * transfers take CPU time. The times and sizes are those of journal/deep-run.md.
  */
 final class DeepRun {
+  private static final long SAMPLE_MILLIS = 100;
+  // A shorter rerun is a moved task that finished twice.
+  private static final long MIN_RERUN_MILLIS = 100;
   private static final int RACK_COUNT = 15;
   private static final int MEASURED_WORKER_COUNT = 450;
   private static final double TRANSFER_MILLIS_PER_BYTE = 7e-6;
@@ -48,7 +51,8 @@ final class DeepRun {
     int laneDays = shape.addStage(count, 100, 1_000, ranges(partials));
     int pages = shape.addStage(8, 200, 1_000_000, shuffle(laneDays));
     int legs =
-        shape.addStage(count, 2_300, 72_000_000, forward(ordered), ranges(shipments), broadcast(pages));
+        shape.addStage(
+            count, 2_300, 72_000_000, forward(ordered), ranges(shipments), broadcast(pages));
     int byCustomer = shape.addStage(count, 100, 20_000_000, forward(legs));
     int priced = shape.addStage(count, 250, 20_000_000, ranges(byCustomer), ranges(customers));
     int revenue = shape.addStage(count, 800, 17_000_000, forward(legs), ranges(priced));
@@ -71,6 +75,54 @@ final class DeepRun {
     for (int index = 0; index < hosts.size(); index++) {
       cluster.destroyWorker(hosts.get(index), index % 2 == 1);
     }
+  }
+
+  /**
+   * The time from a loss to the end of its last rerun, and the part of it that the mean survivor
+   * was idle.
+   */
+  record Recovery(double seconds, double idleSeconds) {}
+
+  /** Runs to the end, after a loss. */
+  Recovery measureRecovery() {
+    Recovery recovery = new Recovery(0, 0);
+    double idleSeconds = 0;
+    for (int count = 1; !job.hasEnded(); count++) {
+      long rerunMillis = job.rerunMillis;
+      idleSeconds += advanceOneSample();
+      if (job.rerunMillis > rerunMillis + MIN_RERUN_MILLIS) {
+        recovery = new Recovery(count * SAMPLE_MILLIS / 1e3, idleSeconds);
+      }
+    }
+    return recovery;
+  }
+
+  /** Runs to the end, and returns the time for which the mean worker was idle. */
+  double measureIdleSeconds() {
+    double idleSeconds = 0;
+    while (!job.hasEnded()) {
+      idleSeconds += advanceOneSample();
+    }
+    return idleSeconds;
+  }
+
+  /**
+   * Returns the seconds of the sample in which the mean live worker neither computed nor
+   * transferred.
+   */
+  private double advanceOneSample() {
+    cluster.advanceTime(SAMPLE_MILLIS);
+    return cluster.hosts.stream()
+        .filter(host -> !host.worker.isKilled())
+        .mapToDouble(
+            host ->
+                host.worker.listRunningStageIds().isEmpty()
+                        && host.reserveCpu(0, cluster.events.getNowMillis())
+                            <= cluster.events.getNowMillis()
+                    ? SAMPLE_MILLIS / 1e3
+                    : 0)
+        .average()
+        .orElseThrow();
   }
 
   /** Runs to the end, and returns the job's duration. */

@@ -17,7 +17,6 @@ final class InputFetch {
   private double mapBytes;
   // When the CPUs of the reader and its sources have transferred the maps fetched so far.
   long readyMillis;
- long byteCount; int requestCount;
 
   InputFetch(StageKey stage, int mapStart, int mapEnd) {
     this.stage = stage;
@@ -33,8 +32,11 @@ final class InputFetch {
   }
 
   private void chargeTransfer(SimulatedHost source, int mapCount) {
-    if (reader != null && reader.transferMillisPerByte > 0 && !source.equals(reader) && mapCount > 0) {
-      requestCount++; byteCount += (long) (mapCount * mapBytes); long nowMillis = reader.worker.cluster.events.getNowMillis();
+    if (reader != null
+        && reader.transferMillisPerByte > 0
+        && !source.equals(reader)
+        && mapCount > 0) {
+      long nowMillis = reader.worker.cluster.events.getNowMillis();
       readyMillis = Math.max(readyMillis, source.reserveCpu(mapCount * mapBytes, nowMillis));
       readyMillis = Math.max(readyMillis, reader.reserveCpu(mapCount * mapBytes, nowMillis));
     }
@@ -48,7 +50,9 @@ final class InputFetch {
     return valueSum;
   }
 
-  void fetchOutputs(SimulatedHost source, SimulatedJob job) { int previousCount = missingCount; for (SimulatedHost.Output output : source.getOutputs(stage)) {
+  void fetchOutputs(SimulatedHost source, SimulatedJob job) {
+    int previousCount = missingCount;
+    for (SimulatedHost.Output output : source.getOutputs(stage)) {
       int map = output.result.getAttempt().getTaskIndex();
       if (output.isApproved
           && map >= mapStart
@@ -57,7 +61,10 @@ final class InputFetch {
         job.checkRead(stage, map, output.value);
         fetchedMaps.set(map - mapStart);
         missingCount--;
-        valueSum += output.value; } } chargeTransfer(source, previousCount - missingCount);
+        valueSum += output.value;
+      }
+    }
+    chargeTransfer(source, previousCount - missingCount);
   }
 
   /** Takes all maps of {@code runs}, unless this input has one of them. */
@@ -67,7 +74,8 @@ final class InputFetch {
     if (start >= 0 && runs.mapEnd <= mapEnd && fetchedMaps.get(start, end).isEmpty()) {
       fetchedMaps.set(start, end);
       missingCount -= end - start;
-      valueSum += runs.valueSum; chargeTransfer(owner, end - start);
+      valueSum += runs.valueSum;
+      chargeTransfer(owner, end - start);
     }
   }
 

@@ -222,7 +222,8 @@ final class JobShape {
     boolean isStored =
         stages.get(stageId).inputs().stream().anyMatch(input -> input.edge() == Edge.RANGES)
             && stages.get(findLastReader(stageId)).inputs().equals(List.of(forward(stageId)));
-    return ExchangeWriteNode.newBuilder().setPartitionCount(isStored || storedStageIds.contains(stageId) ? 1 : 2_000);
+    return ExchangeWriteNode.newBuilder()
+        .setPartitionCount(isStored || storedStageIds.contains(stageId) ? 1 : 2_000);
   }
 
   private Task createTask(StageShape shape, int taskIndex) {

@@ -21,6 +21,28 @@ class LineageCheckpointSimulationTest {
 
   private final SimulatedCluster cluster = new SimulatedCluster(3, 4, 5, 1);
 
+  /** Each stage takes 40 s, and its copy would cost a quarter of that. */
+  @Test
+  void boundsTheWorkThatTheLossOfAllWorkersRepeatsByMaxLostTime() {
+    long slotMillis = 10 * 1_000;
+
+    assertThat(measureRerunMillis(Map.of())).isGreaterThan(55 * slotMillis);
+    assertThat(measureRerunMillis(Map.of("batch.max-lost-time", "15 s")))
+        .isLessThan(15 * slotMillis);
+  }
+
+  private static long measureRerunMillis(Map<String, String> options) {
+    SimulatedCluster replaced = new SimulatedCluster(1, 2, 5, 1);
+    SimulatedJob replacedJob = replaced.submitJob(JobShape.createChain(3, 40, 10_000), options);
+    replaced.waitForProgress(replacedJob, 0.6);
+    for (SimulatedHost host : List.copyOf(replaced.hosts)) {
+      replaced.destroyWorker(host, false);
+      replaced.addHost(host.rack);
+    }
+    replaced.waitForSuccess(replacedJob);
+    return replacedJob.rerunMillis;
+  }
+
   @Test
   void boundsTheStoredStagesOfALongJob() {
     SimulatedJob job = submitCheckpointedChain();

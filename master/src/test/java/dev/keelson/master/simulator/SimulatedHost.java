@@ -89,7 +89,8 @@ final class SimulatedHost {
   /** Returns the time at which the CPU has sent or received {@code byteCount} further bytes. */
   long reserveCpu(double byteCount, long nowMillis) {
     totalTransferMillis += byteCount * transferMillisPerByte;
-    transferIdleMillis = Math.max(transferIdleMillis, nowMillis) + byteCount * transferMillisPerByte;
+    transferIdleMillis =
+        Math.max(transferIdleMillis, nowMillis) + byteCount * transferMillisPerByte;
     return (long) transferIdleMillis;
   }
 

@@ -137,7 +137,9 @@ final class SimulatedOwner {
     long byteCount = (previousCount - transfer.runs.getMissingCount()) * transfer.mapBytes;
     long delayMillis = worker.host.reserveNetwork(byteCount, worker.cluster.events.getNowMillis());
     if (transfer.runs.isComplete()) {
-      worker.postAction(Math.max(delayMillis, transfer.runs.readyMillis - worker.cluster.events.getNowMillis()), () -> reportState(transfer, State.COMPLETE));
+      worker.postAction(
+          Math.max(delayMillis, transfer.runs.readyMillis - worker.cluster.events.getNowMillis()),
+          () -> reportState(transfer, State.COMPLETE));
     }
   }
 

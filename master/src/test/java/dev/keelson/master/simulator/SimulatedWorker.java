@@ -54,12 +54,15 @@ final class SimulatedWorker extends SimulatedProcess {
     final StageDefinition stage;
     final List<InputFetch> inputs = new ArrayList<>();
     AttemptStatus status;
-    boolean isRunning; long startMillis; final long assignmentMillis;
+    boolean isRunning;
+    long startMillis;
+    final long assignmentMillis;
     // The sources with a slow network whose answers have not arrived, and those whose have.
     final Set<SimulatedHost> pendingSources = new LinkedHashSet<>();
     final Set<SimulatedHost> answeredSources = new HashSet<>();
 
-    Run(Assignment assignment, StageDefinition stage, long assignmentMillis) { this.assignmentMillis = assignmentMillis;
+    Run(Assignment assignment, StageDefinition stage, long assignmentMillis) {
+      this.assignmentMillis = assignmentMillis;
       this.assignment = assignment;
       this.stage = stage;
       status =
@@ -77,9 +80,11 @@ final class SimulatedWorker extends SimulatedProcess {
       return status.getState() == AttemptStatus.State.UPLOADING;
     }
 
-    long getReadyMillis() { return inputs.stream().mapToLong(input -> input.readyMillis).max().orElse(0); }
+    long getReadyMillis() {
+      return inputs.stream().mapToLong(input -> input.readyMillis).max().orElse(0);
+    }
 
-boolean isBlocked() {
+    boolean isBlocked() {
       return status.getState() == AttemptStatus.State.BLOCKED;
     }
   }
@@ -186,9 +191,14 @@ boolean isBlocked() {
   }
 
   /** Returns the stages of the tasks that have a slot. */
-List<Integer> listRunningStageIds() { return runs.values().stream().filter(run -> run.isRunning).map(run -> run.stage.getStage().getStageId()).toList(); }
+  List<Integer> listRunningStageIds() {
+    return runs.values().stream()
+        .filter(run -> run.isRunning)
+        .map(run -> run.stage.getStage().getStageId())
+        .toList();
+  }
 
-boolean isIdle() {
+  boolean isIdle() {
     return runs.isEmpty();
   }
 
@@ -371,7 +381,10 @@ boolean isIdle() {
     }
     if (assignment.getKind() != Assignment.Kind.COMPUTE) {
       boolean isUpload = assignment.getKind() == Assignment.Kind.UPLOAD;
-host.reserveCpu((double) getJob(run).getOutputBytes(stage.getStage().getStageId()) * Math.max(1, assignment.getUploadTaskIndexesCount()), cluster.events.getNowMillis());
+      host.reserveCpu(
+          (double) getJob(run).getOutputBytes(stage.getStage().getStageId())
+              * Math.max(1, assignment.getUploadTaskIndexesCount()),
+          cluster.events.getNowMillis());
       long copyMillis =
           getJob(run)
               .getCopyMillis(stage.getStage(), Math.max(1, assignment.getUploadTaskIndexesCount()));
@@ -393,8 +406,12 @@ host.reserveCpu((double) getJob(run).getOutputBytes(stage.getStage().getStageId(
           InputFetch fetch =
               new InputFetch(input.getStage(), mapStart, Math.min(mapEnd, input.getTaskCount()));
           boolean isBroadcast = mapEnd == Integer.MAX_VALUE;
-double readerCount = isBroadcast ? 1 : (double) stage.getTaskCount() * (mapEnd - mapStart) / input.getTaskCount();
-fetch.setTransferCost(host, getJob(run).getOutputBytes(stageId) / Math.max(1, readerCount));
+          double readerCount =
+              isBroadcast
+                  ? 1
+                  : (double) stage.getTaskCount() * (mapEnd - mapStart) / input.getTaskCount();
+          fetch.setTransferCost(
+              host, getJob(run).getOutputBytes(stageId) / Math.max(1, readerCount));
           run.inputs.add(isBroadcast ? broadcasts.computeIfAbsent(fetch.stage, _ -> fetch) : fetch);
         });
     // The inputs end with the slices.
@@ -468,7 +485,8 @@ fetch.setTransferCost(host, getJob(run).getOutputBytes(stageId) / Math.max(1, re
     if (run.getReadyMillis() > cluster.events.getNowMillis()) {
       postAction(run.getReadyMillis() - cluster.events.getNowMillis(), this::startRuns);
     }
-    boolean hasChanged = status.getState() != run.status.getState()
+    boolean hasChanged =
+        status.getState() != run.status.getState()
             || !status.getMissingStage().equals(run.status.getMissingStage())
             || !status.getMissingMapIndexesList().equals(run.status.getMissingMapIndexesList());
     run.status = status.build();
@@ -515,7 +533,8 @@ fetch.setTransferCost(host, getJob(run).getOutputBytes(stageId) / Math.max(1, re
           runs.values().stream()
               .filter(run -> !isExtraSlot || run.assignment.getPriority() == 0)
               .filter(run -> run.assignment.getKind() == Assignment.Kind.COMPUTE)
-              .filter(run -> !run.isRunning && !run.isBlocked() && run.hasInputs()).filter(run -> run.getReadyMillis() <= cluster.events.getNowMillis())
+              .filter(run -> !run.isRunning && !run.isBlocked() && run.hasInputs())
+              .filter(run -> run.getReadyMillis() <= cluster.events.getNowMillis())
               .min(
                   Comparator.comparingDouble(this::getGroupUsage)
                       .thenComparingInt(run -> run.assignment.getPriority()));
@@ -538,7 +557,8 @@ fetch.setTransferCost(host, getJob(run).getOutputBytes(stageId) / Math.max(1, re
         minGroupUsage
             + (double) getJob(run).getTaskMillis(run.stage.getStage().getStageId())
                 / run.assignment.getGroupPercent());
-    run.isRunning = true; run.startMillis = cluster.events.getNowMillis();
+    run.isRunning = true;
+    run.startMillis = cluster.events.getNowMillis();
     SimulatedJob job = getJob(run);
     AttemptId id = run.assignment.getAttempt();
     Optional<ErrorCode> poison = job.startTask(id);
@@ -566,7 +586,10 @@ fetch.setTransferCost(host, getJob(run).getOutputBytes(stageId) / Math.max(1, re
                     * host.slowdownFactor
                     * Math.max(host.cpuSlowdownFactor, host.diskSlowdownFactor / 4)
                     * cluster.random.nextDouble(0.8, 1.2));
-    runOnCpu( durationMillis, () -> { if (runs.remove(id) == null) {
+    runOnCpu(
+        durationMillis,
+        () -> {
+          if (runs.remove(id) == null) {
             return;
           }
           if (poison.equals(Optional.of(ErrorCode.WORKER_CRASHED))) {
@@ -589,9 +612,16 @@ fetch.setTransferCost(host, getJob(run).getOutputBytes(stageId) / Math.max(1, re
   /** Runs {@code action} after {@code cpuMillis}, plus the time that transfers take meanwhile. */
   private void runOnCpu(long cpuMillis, Runnable action) {
     double startMillis = host.getTransferMillis(cluster.events.getNowMillis());
-    postAction(cpuMillis, () -> {
-          long delayMillis = (long) (host.getTransferMillis(cluster.events.getNowMillis()) - startMillis);
-          if (delayMillis > 0) { runOnCpu(delayMillis, action); } else { action.run(); }
+    postAction(
+        cpuMillis,
+        () -> {
+          long delayMillis =
+              (long) (host.getTransferMillis(cluster.events.getNowMillis()) - startMillis);
+          if (delayMillis > 0) {
+            runOnCpu(delayMillis, action);
+          } else {
+            action.run();
+          }
         });
   }
 
@@ -615,10 +645,15 @@ fetch.setTransferCost(host, getJob(run).getOutputBytes(stageId) / Math.max(1, re
         AttemptResult.newBuilder()
             .setAttempt(id)
             .setDigest(value)
-            .setRunTimeMicros(1000 * (host.transferMillisPerByte > 0 ? cluster.events.getNowMillis() - run.startMillis : durationMillis))
- .setFetchTimeMicros(cluster.reportedRequestMicros * requestCount + 1000 * Math.max(0, run.getReadyMillis() - run.assignmentMillis))
-            .setFetchRequestCount(host.transferMillisPerByte > 0 ? run.inputs.stream().mapToInt(input -> input.requestCount).sum() : requestCount)
-.setFetchByteCount(run.inputs.stream().filter(input -> !broadcasts.containsValue(input)).mapToLong(input -> input.byteCount).sum())
+            .setRunTimeMicros(
+                1000
+                    * (host.transferMillisPerByte > 0
+                        ? cluster.events.getNowMillis() - run.startMillis
+                        : durationMillis))
+            .setFetchTimeMicros(
+                cluster.reportedRequestMicros * requestCount
+                    + 1000 * Math.max(0, run.getReadyMillis() - run.assignmentMillis))
+            .setFetchRequestCount(requestCount)
             .setReadsAhead(cluster.reportsReadAhead)
             .setHasRunSinks(!run.assignment.getSkipsSinks());
     List<PlanNode> nodes = run.stage.getFragment().getNodesList();

@@ -1,6 +1,4 @@
 package dev.keelson.planner.stage;
-import java.util.TreeMap;
-import java.util.HashMap;
 
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
@@ -14,10 +12,12 @@ import dev.keelson.protocol.plan.ExchangeWriteNode;
 import dev.keelson.protocol.plan.PlanStep;
 import dev.keelson.protocol.plan.Stage;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** Plans every stage whose inputs have finished, or have a size that no choice depends on. */
@@ -50,19 +50,24 @@ public final class StepPlanner {
         .sorted()
         .forEach(step::addRetainedStageIds);
     step.putAllRemainingDepths(computeRemainingDepths(remainingNodes));
- RowEstimator estimator = plan.createEstimator(); return Optional.of(
+    RowEstimator estimator = plan.createEstimator();
+    return Optional.of(
         step.setPlannerState(plan.encodeState())
             .setIsLast(remainingNodes.isEmpty())
             .setRemainingCost(CostModel.estimateSeconds(remainingNodes, 0, estimator))
             .build());
   }
 
-  /** Returns {@link PlanStep#getRemainingDepthsMap}. In {@code nodes}, inputs precede their consumers. */
+  /**
+   * Returns {@link PlanStep#getRemainingDepthsMap}. In {@code nodes}, inputs precede their
+   * consumers.
+   */
   private static Map<Integer, Integer> computeRemainingDepths(List<LogicalNode> nodes) {
     Map<LogicalNode, Integer> depthsByNode = new HashMap<>();
     Map<Integer, Integer> depthsByStageId = new TreeMap<>();
     for (LogicalNode node : nodes.reversed()) {
-      int depth = depthsByNode.getOrDefault(node, 1)
+      int depth =
+          depthsByNode.getOrDefault(node, 1)
               + switch (node.getKind()) {
                 case AGGREGATE, JOIN, SORT, WINDOW, TOP_RANK, RECURSION -> 1;
                 default -> 0;

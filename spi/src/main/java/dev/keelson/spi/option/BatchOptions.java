@@ -72,9 +72,10 @@ public final class BatchOptions {
       declareOption(
           "batch.lineage-checkpoint.min-recomputation-seconds", BATCH, NON_NEGATIVE_NUMBER, 3.0);
 
-  public static final JobOption<Optional<Duration>> MAX_LOST_TIME = declareOption("batch.max-lost-time", BATCH, POSITIVE_DURATION);
+  public static final JobOption<Optional<Duration>> MAX_LOST_TIME =
+      declareOption("batch.max-lost-time", BATCH, POSITIVE_DURATION);
 
-public static final JobOption<Duration> OUTAGE_TIMEOUT =
+  public static final JobOption<Duration> OUTAGE_TIMEOUT =
       declareOption("batch.outage-timeout", BATCH, POSITIVE_DURATION, Duration.ofHours(6));
 
   public static final JobOption<Duration> TASK_TIMEOUT =
