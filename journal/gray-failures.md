@@ -53,10 +53,28 @@ by calculation, a share of 0.4 beside ten own threads reads as 8 times slower.
 The CPU probe already yields the number of own runnable threads, as the process's CPU time over that of a probe thread. `SlowWorkerSimulationTest` shows the false exclusion for each resource if the discount is removed.
 The cost is that a worker which is both slow and busy with many threads is excluded up to 12 s later. A healthy worker whose own threads keep every probe slow for that long is still excluded.
 
+## Shuffle traffic and stolen time
+
+The host samples of twelve exclusions for the CPU, on 32 and 120 separate one-core machines, show two causes.
+
+| Cause | Count | What the machine did | What the probe reported |
+|---|---|---|---|
+| The worker served input to others at the end of a stage. | 8 | It sent 80 to 120 MB/s. The tunnel and the hypervisor took 65% of the core for that. | 3 to 23 times slower |
+| The hypervisor took 35 to 60% of the core. | 4 | It ran at half speed. | 3 to 17 times slower |
+
+Both loads have a fixed share, which the probe's formula multiplies by the worker's own threads. The probe now reads the stolen time of its cores from `/proc/stat`, and applies the formula to the rest.
+It also reports the worker's shuffle bytes. The leader credits the traffic beyond the references' median at 10 ns of CPU time per byte, so an excess of 40 MB/s per core prevents an exclusion for the CPU.
+Only the excess counts, because on a cheap network a starved worker moves as many bytes as its peers. A readmission gets no credit, because the copies of an excluded worker's outputs are traffic too.
+
+The one exclusion for the disk, and one for a broken path, followed 10 s in which the machine waited for its disk and moved under 30 MB/s. Those machines were slow.
+
 ## Outputs
 
 At 10% packet loss, a connection carried under 0.6 MB/s, so copying a worker's outputs can take far longer than recomputing them. With a starved CPU the copy is cheap. The leader compares the probe's rate with the estimated recovery,
 and adds the time that the copies have already taken.
+
+On 120 machines, such recoveries took 20 to 35 s where the formula gives about 9 s, and most of the workers were readmitted after 6 to 12 s. The estimate omits transfers, and outputs stay readable during a copy.
+The leader therefore gives them up only if the copy would take three times as long.
 
 ## Each change alone
 

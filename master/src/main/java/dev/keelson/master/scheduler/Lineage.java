@@ -28,16 +28,23 @@ final class Lineage {
     this.outbox = outbox;
   }
 
-  void analyzeJob(ScheduledJob job, List<ScheduledWorker> usableWorkers, NetworkCosts costs, long nowMillis) {
+  void analyzeJob(
+      ScheduledJob job, List<ScheduledWorker> usableWorkers, NetworkCosts costs, long nowMillis) {
     job.readyTasks.clear();
     Demand[] demands = new Demand[job.stages.size()];
     Arrays.setAll(demands, _ -> new Demand());
     for (ScheduledStage stage : job.stages.reversed()) {
-      analyzeStage(stage, demands); }
-// Frequent losses leave enough idle slots, and a stage that is deferred loses its inputs meanwhile.
-if (workers.getLossRate().getLossesPerSecond(nowMillis) * job.getEstimatedSeconds() > workers.getSlotCount()) {
-  for (ScheduledStage stage : job.stages) { stage.remainingDepth = 0; stage.isReadyLeaf = false; }
-}
+      analyzeStage(stage, demands);
+    }
+    // Frequent losses leave enough idle slots, and a stage that is deferred loses its inputs
+    // meanwhile.
+    if (workers.getLossRate().getLossesPerSecond(nowMillis) * job.getEstimatedSeconds()
+        > workers.getSlotCount()) {
+      for (ScheduledStage stage : job.stages) {
+        stage.remainingDepth = 0;
+        stage.isReadyLeaf = false;
+      }
+    }
     for (ScheduledStage stage : job.stages) {
       if (stage.outstandingTaskCount > 0) {
         stage.placement.updatePlacement(usableWorkers, costs);

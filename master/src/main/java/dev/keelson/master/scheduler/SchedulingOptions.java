@@ -16,13 +16,18 @@ record SchedulingOptions(
     int weight,
     long outageTimeoutMillis,
     boolean allowsCheckpoints,
-    double minRecomputationSeconds, double maxLostSeconds) {
+    double minRecomputationSeconds,
+    double maxLostSeconds) {
 
   static SchedulingOptions parseOptions(Map<String, String> options) {
     return new SchedulingOptions(
         CommonOptions.WEIGHT.getValue(options),
         BatchOptions.OUTAGE_TIMEOUT.getValue(options).toMillis(),
         BatchOptions.LINEAGE_CHECKPOINT_MODE.getValue(options) != LineageCheckpointMode.OFF,
-        BatchOptions.MIN_RECOMPUTATION_SECONDS.getValue(options), BatchOptions.MAX_LOST_TIME.getValue(options).map(time -> time.toMillis() / 1e3).orElse(Double.POSITIVE_INFINITY));
+        BatchOptions.MIN_RECOMPUTATION_SECONDS.getValue(options),
+        BatchOptions.MAX_LOST_TIME
+            .getValue(options)
+            .map(time -> time.toMillis() / 1e3)
+            .orElse(Double.POSITIVE_INFINITY));
   }
 }

@@ -101,7 +101,13 @@ final class TaskQueue {
       task = stage.tasks[scans.removeTask(worker.shareStart, worker.shareEnd)];
     } else if (!localTasks.isEmpty() && stage.pushedInputs.hasOwners()) {
       ScheduledWorker owner = findOverloadedOwner(worker, allowsRemoteInput);
-      if (owner == null || !isFasterRemotely(owner, worker, estimator)) {
+      if (owner != null && !isFasterRemotely(owner, worker, estimator)) {
+        owner =
+            allowsRemoteInput && tryFindBusyHolder(worker, estimator)
+                ? localTasks.firstEntry().getKey()
+                : null;
+      }
+      if (owner == null) {
         return null;
       }
       task = pollLocalTask(owner, false);

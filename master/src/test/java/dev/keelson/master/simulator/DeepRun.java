@@ -5,7 +5,6 @@ import static dev.keelson.master.simulator.JobShape.forward;
 import static dev.keelson.master.simulator.JobShape.ranges;
 import static dev.keelson.master.simulator.JobShape.shuffle;
 
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -31,15 +30,14 @@ final class DeepRun {
       host.slowdownFactor = cluster.random.nextDouble(0.8, 1.25);
       host.transferMillisPerByte = TRANSFER_MILLIS_PER_BYTE * host.slowdownFactor;
     }
-    Map<String, String> allOptions = new HashMap<>(options);
-    allOptions.put("batch.shuffle.strategy", "push");
-    job = cluster.submitJob(createShape((double) workerCount / MEASURED_WORKER_COUNT), allOptions);
+
+    job = cluster.submitJob(createShape((double) workerCount / MEASURED_WORKER_COUNT), options);
     job.copyBytesPerMilli = UPLOAD_BYTES_PER_MILLI;
   }
 
   private static JobShape createShape(double scale) {
     JobShape shape = new JobShape();
-    
+
     shape.rangesPerPartition = 4;
     int count = shape.rangesPerPartition * (int) (2_000 * scale);
     int customers = shape.addStage((int) (900 * scale), 120, 9_000_000);
@@ -63,10 +61,6 @@ final class DeepRun {
     shape.sinkStageIds.add(unique);
     shape.storedStageIds.addAll(List.of(ordered, pages, legs, overhead));
     return shape;
-  }
-
-  void pauseRack(long durationMillis) {
-    cluster.listRackHosts(3).forEach(host -> host.worker.pauseProcess(durationMillis));
   }
 
   /** Destroys a tenth of the workers, every second one silently. */

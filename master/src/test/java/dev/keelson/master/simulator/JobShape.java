@@ -182,7 +182,8 @@ final class JobShape {
       ExchangeReadNode.Builder read = fragment.addNodesBuilder().getExchangeReadBuilder();
       if (input.edge() == Edge.RANGES) {
         read.getSubPartitioningBuilder()
-            .setPartitionCount(Math.ceilDiv(shape.taskCount(), rangesPerPartition)).setSubPartitionCount(rangesPerPartition)
+            .setPartitionCount(Math.ceilDiv(shape.taskCount(), rangesPerPartition))
+            .setSubPartitionCount(rangesPerPartition)
             .addHashColumns(0);
       }
       read.setIsBroadcast(input.edge() == Edge.BROADCAST)

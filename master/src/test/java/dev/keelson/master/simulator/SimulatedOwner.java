@@ -105,7 +105,9 @@ final class SimulatedOwner {
               progress.getPartitionByteCount()
                   * transfer.countPartitions()
                   / progress.getMapCount();
-          transfer.runs.setTransferCost(worker.host, transfer.mapBytes); transfer.stalledMillis = 0; int newOutputCount = progress.getOutputCount() - transfer.requestedOutputCount;
+          transfer.runs.setTransferCost(worker.host, transfer.mapBytes);
+          transfer.stalledMillis = 0;
+          int newOutputCount = progress.getOutputCount() - transfer.requestedOutputCount;
           if (transfer.areMapsAvailable
               || Math.abs(newOutputCount)
                   >= Math.min(

@@ -570,6 +570,26 @@ class StagePlannerTest {
   }
 
   @Test
+  void reportsALargerRemainingDepthForTheInputWithMoreStagesAfterIt() {
+    ByteString state =
+        LocalJobRunner.planScript(
+                TABLES
+                    + """
+                SELECT account, COUNT(*) FROM (SELECT account, digit FROM events GROUP BY 1, 2) GROUP BY 1;
+                CREATE TABLE others (id BIGINT) WITH ('connector' = 'range', 'start' = '0', 'end' = '700000');
+                SELECT id % 300000, COUNT(*) FROM others GROUP BY 1
+                """,
+                Map.of(),
+                directory)
+            .getBatchPlannerState();
+
+    PlanStep step = StagePlanner.planNextStep(state, List.of(), CLUSTER).orElseThrow();
+
+    assertThat(step.getRemainingDepthsMap()).containsOnlyKeys(0, 1);
+    assertThat(step.getRemainingDepthsOrThrow(0)).isGreaterThan(step.getRemainingDepthsOrThrow(1));
+  }
+
+  @Test
   void plansTheReaderOfALongUnfilteredScanAtOnceOnALargeCluster() {
     ClusterShape largeCluster = new ClusterShape(40, 40, 256 << 20);
 
