@@ -58,6 +58,27 @@ the original's transactional id, which aborts its open transaction. Relying on t
 - The fence often lands between two sinks of one publication. The sinks that are behind then get the rows of the last step, and the others do not.
 - The original may have decided two checkpoints that it never publishes. A second takeover would mistake the first one's commits for those, because they have the same numbers. The records therefore have the markers' digests, and a claim file admits one cluster.
 
+## Results
+
+A job deduplicated Kafka events into PostgreSQL, with one master, at most two workers and local storage. The machine had 32 cores and a load average of 40 to 160, and the build had no AOT cache. All totals were exact.
+
+| Operation, one run each | Seconds |
+|---|---|
+| A requested savepoint of a million keys, through the REST API | 0.3 |
+| The gap between two commits when both workers were replaced and all 108 MB of state files were damaged, with a replay of a million events | 11.2 |
+| From `run --resume URI` on a new cluster to its first commit, after all nodes of the original were killed, with the same replay | 14.1 |
+
+The lag was measured at 2,000 events per second and an interval of 2 s, in windows of 15 s, on two clusters at once. A condition on `RAND()` and a long interval switched the commit records and the savepoints off.
+
+| Pair | Version | Lag p50 of the windows, s | Lag p99 of the windows, s |
+|---|---|---|---|
+| 1 and 2 | With records and a savepoint | 0.41 to 0.52, median 0.44 | 0.67 to 0.98, median 0.73 |
+| 1 and 2 | The same build without them | 0.41 to 0.48, median 0.44 | 0.67 to 0.82, median 0.72 |
+| 3 | With records and a savepoint | 0.38, 0.49, 0.66 | 0.69, 0.93, 1.16 |
+| 3 | The previous release, with its AOT cache | 0.37, 0.37, 0.40 | 0.63, 0.62, 0.70 |
+
+The first two pairs show no cost beyond the first window. The third is worse and unexplained: its builds differ in the cache and in other changes, and it needs a repetition on an idle machine and with S3.
+
 ## What went wrong on the way
 
 - The fenced original never ended. The refusal came from the fence and not from the write, so its commit stayed in doubt. `SINK_TAKEN_OVER` now proves that no write can arrive.
@@ -76,7 +97,8 @@ Only the chart's spread over zones was built. These are arguments, and none was 
 1. Replays of Delta tables and directories. A step can be a range of versions, but the target may lie inside a range, and a `HoldOperator` then has state. Changelogs and temporal joins need an argument that their state is independent of the timing.
 2. A takeover does not move the rows that a sink rejected in the original's last commit to the dead-letter table. It compares joined tables only after the fence, and needs an equal plan digest, so a savepoint may be refused after a change to the planner.
 3. The stored plan and a checkpoint above 750 KB are single objects without a repair.
-4. A savepoint copies all files through at most eight publishers, which share two workers. Large state needs server-side copies, or copies from the workers that hold the files. No savepoint or replay above a few megabytes was timed, nor the lag beside one.
+4. A savepoint copies all files through at most eight publishers, which share two workers. Large state needs server-side copies, or copies from the workers that hold the files. Nothing above 108 MB was timed, nor the lag beside a large savepoint, nor Nexmark with the checksum.
 5. A task that downloads a damaged file discards all of its job's copies on that worker, although they could repair other files.
 6. A replay opens new connections for each step, so a job with late events in every checkpoint replays slowly.
-7. For the masters: the position of an orderly stop as above, with `RaftModel` extended to two restarts, and then the replacement of a dead master from a standby.
+7. Nobody but the author has tested savepoints. Another cluster has not yet been tried against a Kafka sink in the middle of a transaction, or against sinks in two databases.
+8. For the masters: the position of an orderly stop as above, with `RaftModel` extended to two restarts, and then the replacement of a dead master from a standby.
