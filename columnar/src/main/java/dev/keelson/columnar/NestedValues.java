@@ -44,6 +44,35 @@ public final class NestedValues {
     return offset == end || data[offset] == 0 ? NULL_COMPONENT : offset + 1;
   }
 
+  /**
+   * Like {@link #findComponent}, for the value of the entry of a MAP whose key is the encoded
+   * component {@code key}.
+   *
+   * @param layouts those of the keys and of the values
+   */
+  public static int findMapValue(
+      byte[] data, int start, int end, ColumnLayout[] layouts, byte[] key) {
+    for (int offset = start; offset < end; ) {
+      int valueOffset = skipComponent(data, offset, layouts[0]);
+      if (valueOffset - offset == key.length
+          && data[valueOffset - 1] == key[key.length - 1]
+          && Arrays.equals(data, offset, valueOffset, key, 0, key.length)) {
+        return data[valueOffset] == 0 ? NULL_COMPONENT : valueOffset + 1;
+      }
+      offset = skipComponent(data, valueOffset, layouts[1]);
+    }
+    return NULL_COMPONENT;
+  }
+
+  private static int skipComponent(byte[] data, int offset, ColumnLayout layout) {
+    if (data[offset] == 0) {
+      return offset + 1;
+    }
+    return layout == ColumnLayout.LONG
+        ? offset + 1 + Long.BYTES
+        : skipWideValue(data, offset + 1, layout);
+  }
+
   private static int skipWideValue(byte[] data, int offset, ColumnLayout layout) {
     if (layout == ColumnLayout.INT128) {
       return offset + 2 * Long.BYTES;

@@ -1,6 +1,7 @@
 package dev.keelson.execution.expression.function.nested;
 
 import dev.keelson.columnar.ByteReader;
+import dev.keelson.columnar.ByteWriter;
 import dev.keelson.columnar.BytesColumn;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.ColumnLayout;
@@ -14,12 +15,25 @@ import dev.keelson.execution.expression.function.kernel.Kernel;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Extracts one field of ROW values, or one element of ARRAY values, without decoding the others.
+ * Extracts one field of ROW values, one element of ARRAY values or the value of one key of MAP
+ * values, without decoding the others.
  */
 final class ComponentKernel implements Kernel {
   private final ColumnLayout[] layouts;
   private final long componentIndex;
   private final ColumnLayout layout;
+
+  /** For a MAP, the encoded key. */
+  private byte @Nullable [] key;
+
+  /** Returns a kernel for the key in the first row of {@code keys}, which is not NULL. */
+  static ComponentKernel forMapKey(DataType type, Column keys) {
+    ByteWriter encodedKey = new ByteWriter(32);
+    NestedValues.writeComponent(keys, 0, encodedKey);
+    ComponentKernel kernel = new ComponentKernel(type, 1);
+    kernel.key = encodedKey.toByteArray();
+    return kernel;
+  }
 
   ComponentKernel(DataType type, long componentIndex) {
     this.componentIndex = componentIndex;
@@ -42,8 +56,10 @@ final class ComponentKernel implements Kernel {
     boolean hasNull = false;
     for (int row = 0; row < rowCount; row++) {
       starts[row] =
-          NestedValues.findComponent(
-              data, rows.getStart(row), rows.getEnd(row), layouts, componentIndex);
+          key == null
+              ? NestedValues.findComponent(
+                  data, rows.getStart(row), rows.getEnd(row), layouts, componentIndex)
+              : NestedValues.findMapValue(data, rows.getStart(row), rows.getEnd(row), layouts, key);
       nulls[row] = starts[row] == NestedValues.NULL_COMPONENT;
       hasNull |= nulls[row];
     }

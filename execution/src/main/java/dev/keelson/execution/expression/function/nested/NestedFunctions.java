@@ -33,9 +33,7 @@ public final class NestedFunctions {
           RowKernels.writeBytesWithNulls(NestedKernels.toRowWriter(NestedFunctions::writeMap));
       case FIELD -> bindField(call);
       case ITEM, ELEMENT_AT ->
-          call.getKind(0) == TypeKind.MAP
-              ? NestedKernels.readNested(call, "Ma", NestedFunctions::writeMapValue)
-              : bindElement(call);
+          call.getKind(0) == TypeKind.MAP ? bindMapValue(call) : bindElement(call);
       case CARDINALITY -> bindCardinality(call);
       case MAP_CONTAINS_KEY ->
           NestedKernels.readNested(
@@ -102,6 +100,15 @@ public final class NestedFunctions {
       throw call.createUnsupportedError();
     }
     return new ComponentKernel(call.getType(0), fieldIndex.getLong(0));
+  }
+
+  private static Kernel bindMapValue(CallSignature call) {
+    call.checkArguments("Ma");
+    return call.findConstant(1) instanceof Column key
+            && !key.isNull(0)
+            && call.getType(1).equals(call.getType(0).fields().getFirst().type())
+        ? ComponentKernel.forMapKey(call.getType(0), key)
+        : NestedKernels.readNested(call, "Ma", NestedFunctions::writeMapValue);
   }
 
   private static Kernel bindElement(CallSignature call) {
