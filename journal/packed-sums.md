@@ -6,7 +6,7 @@
 A new profile attributed every sample to the chain of operators that was running. It was flat: no loop of Keelson had more than 2% of the time.
 The largest coherent cost was the three partial aggregations, with 95 of 950 ns per scan. Each row missed the cache once for its slot, once for its count and once for its sum.
 
-**The step now gains 1.08x to 1.14x, so the condition for generated pipelines is not met, and they were not built.** "Why 1.15x is missed" has the measurement.
+**The step now gains 1.08x to 1.14x in CPU time on a loaded Xeon, and 1.06x in task time on an idle EPYC. So the condition for generated pipelines is not met, and they were not built.** "Why 1.15x is missed" has the measurement.
 
 ## Method
 
@@ -31,7 +31,7 @@ A value outside the ranges rebuilds the table. If no layout fits, the operator e
 NULLs and `FILTER` add a term of one bit. Keys with byte strings, `MIN`, `MAX` and floating-point sums always use the general table.
 
 The table has no order of insertion, so it cannot tell the policy whether keys repeat at a distance. It is therefore used only after an earlier table of the stage on that worker has shown this.
-It also looks up every row of a run of equal keys. Two queries over runs of five rows took about 15% more CPU time with it, so input with runs keeps the general table.
+It also looks up every row of a run of equal keys. Two queries over runs of five rows took 27% and 32% more CPU time with it, of which about 12% was the profiler, so input with runs keeps the general table.
 
 Emitting the groups in slot order shuffled 0.6% more bytes, because every run of the exchange then had a hot key and needed wide fields. Groups with large counts now come last,
 and the job writes 48.7 bytes per scan instead of 49.1.
@@ -56,6 +56,20 @@ The figures are nanoseconds per scan from the profiles, scaled to a job of about
 |---|---|---|
 | The host at about 1,950 ns per scan | Not run | 0.88, 0.87 |
 | The host at 2,100, 1,270 and 910 ns per scan | 0.99, 0.98, 0.93 | 0.93, 0.95, 0.88 |
+
+### The whole job on an idle machine
+
+Eight workers of two slots and 2g ran three jobs of 100M scans on 16 cores of an AMD EPYC, with the default settings, while TPC-H and the string queries ran on the other 16 cores.
+The commits alternated three times, and every output equals DuckDB's. The newer one also has the page cache and the other changes of its time.
+
+| Seconds | f8fc715c | 8bd4f03b | Target |
+|---|---|---|---|
+| First job | 13.8, 13.6, 13.8 | 14.6, 13.9, 13.2 | 1.25x: **a tie** |
+| Second job, which fills the page cache | 10.5, 9.9, 9.6 | 11.5, 9.5, 9.8 | |
+| Third job | 9.0, 8.8, 8.4 | 8.3, 8.7, 8.9 | 1.4x: **a tie** |
+| Task time of the third job | 121, 117, 111 | 106, 110, 110 | |
+
+The task time gains 1.06x there, and the wall time nothing. The tasks fill 79% of the slots' time instead of 83%; the cause was not profiled.
 
 ## What failed
 
@@ -87,7 +101,7 @@ The fused program gains the rest from what a generator does not know: that a who
 
 ## What is left
 
-1. Measure this step at the deep run's volume. A packed table holds about three times the groups in the same memory, so it should also shuffle fewer partial states there.
+1. Profile both builds on an idle EPYC, where the wall time ties, with and without the page cache. Then measure this step at the deep run's volume. A packed table holds about three times the groups in the same memory, so it should also shuffle fewer partial states there.
 2. The exchange writer sorts a row of two words in about 11 ns, against about 5 in the fused program, which appends to a buffer per partition. The window's buckets have the same cost.
 3. A stored view loses its [group boundaries](group-boundaries.md), so the aggregation by shipment keeps a table of all its task's groups. Blocks could record the boundaries.
 4. The window's output is still unpacked. Its stored view spends about 10 ns on packing it again, of which a view could save half.

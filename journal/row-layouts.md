@@ -116,7 +116,7 @@ The SQL fuzzers had never encoded a block, so they could not have found a fault 
 
 ## What is left
 
-First profile both builds at the same time on an idle EPYC, for ten jobs, to explain the tie there. Then:
+[packed-sums.md](packed-sums.md) continues from here, and has the results for items 1, 3, 4 and 5. The tie on an idle EPYC is still unexplained.
 
 1. **Decide on generated pipelines by their own estimate.** Joins, aggregations and projections are 36% of the time, and the fused program needs under half of that.
    They do not depend on a further gain here. Generated code can take the words, offsets and `PackedField`s of a `PackedView`, and should be keyed by widths and offsets, with bases as arguments.

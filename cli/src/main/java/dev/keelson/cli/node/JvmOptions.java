@@ -59,22 +59,30 @@ public final class JvmOptions {
 
   /**
    * Operators are loops over a few thousand rows, called often. These options compile each one
-   * once, on entry, instead of once per running loop, and inline less into them. Methods that run
-   * once per batch or per task are optimized later. journal/jvm-settings.md has the gains.
+   * once, on entry, instead of once per running loop, and inline less into them.
+   * journal/jvm-settings.md has the gains.
    */
   private static final List<String> BATCH_COMPILER_OPTIONS =
       List.of(
           "-XX:Tier3MinInvocationThreshold=2",
           "-XX:Tier4MinInvocationThreshold=20",
           "-XX:Tier4BackEdgeThreshold=1500000",
-          "-XX:Tier4InvocationThreshold=60000",
-          "-XX:Tier4CompileThreshold=200000",
           "-XX:FreqInlineSize=120",
           "-XX:InlineSmallCode=1000",
           // Loops that use the Vector API are very slow until they are optimized; see VectorWarmUp.
           "-XX:CompileCommand=quiet",
           "-XX:CompileCommand=CompileThresholdScaling,dev.keelson.formats.parquet.VectorSnappyDecoder::*,0.02",
           "-XX:CompileCommand=CompileThresholdScaling,dev.keelson.formats.json.VectorMemberScanner::*,0.1");
+
+  /** Methods that run once per batch or per task are optimized later than by default. */
+  private static final List<String> LATE_OPTIMIZATION_OPTIONS =
+      List.of("-XX:Tier4InvocationThreshold=60000", "-XX:Tier4CompileThreshold=200000");
+
+  /**
+   * From this slot count, compilation is a small part of a worker's CPU time, so it optimizes at
+   * the JVM's default thresholds. See journal/string-queries.md.
+   */
+  private static final int MIN_EARLY_OPTIMIZATION_SLOT_COUNT = 16;
 
   /**
    * A master runs most of its code a few times per job, and would interpret it for hundreds of
@@ -180,6 +188,9 @@ public final class JvmOptions {
       options.addAll(List.of("-XX:+UnlockDiagnosticVMOptions", "-XX:ArchiveRelocationMode=0"));
     } else {
       options.addAll(BATCH_COMPILER_OPTIONS);
+      if (slotCount < MIN_EARLY_OPTIMIZATION_SLOT_COUNT) {
+        options.addAll(LATE_OPTIMIZATION_OPTIONS);
+      }
       options.add("-XX:+UseTransparentHugePages");
       options.add(VectorModule.JVM_OPTION);
     }
