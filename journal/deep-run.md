@@ -162,16 +162,46 @@ Shares are percent of the core time until the 90%. No tail is longer than a seco
 
 After the scan, this job takes 426 s, which is 1.9 times the deep run's limit of 220 s.
 
-## What is left
-
-1. Choose between the designs on 120 or more workers, and with stored input. Push has larger blocks and uses a store-bound scan without further work. Ordered pull has no state in the leader, and writes a third fewer bytes.
-   The two also combine: owners could store ordered maps without decoding them.
-2. Move fewer bytes (findings 4 and 5), and overlap the upload (finding 6). The last phase takes 112 s, and its cores are idle for half of that.
-3. Packed rows between operators hardly changed the window's user time on these machines: 64 s against 65 s with splits on demand. Find out why.
-4. Five of the seven jobs without faults excluded a worker (finding 7). Whether those workers were healthy was not examined.
-5. The stand-in does not bound the workers' page caches.
-
 ## Push against ordered pull on 120 workers
 
 **Question.** With the deep run's 2,000 partitions, which design is faster under the fault schedule? On 32 workers with 144 partitions, a block has 14 times as many rows, and a reader has a fourteenth of the sources.
 One machine shows neither the waits for sources nor the disk reads. Two groups of 120 workers run the two designs at the same time, each over 30 billion scans.
+
+**Answer.** Ordered pull finished first, in **893 s against 936 s**. Push was kept all the same, for the reasons below. These are **single runs** of b8d6af47 on cold JVMs, beside the stream and the small jobs, with 12 storage nodes per group.
+The stream reserved four workers. The median CPU probes took 13.6 and 13.9 ms. The two jobs' digests were equal, and DuckDB did not check this size.
+
+| Push: phase | Ordered pull's end | 50% | 90% | Last | Compute | Send | Stolen | Waits: store or pause | Shuffle | No task | Why the last were last |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| Scan, with its transfer | 261 | 337 | 339 | 340 | **70** | 20 | 7 | 0 | 0 | 3 | No tail |
+| Deduplication, with its transfer | 380 | 430 | 442 | 442 | 35 | **37** | 15 | 0 | 5 | 8 | An owner was excluded for its CPU |
+| Window, with the pause | 541 | 523 | 524 | 525 | **59** | 16 | 4 | 15 | 1 | 4 | No tail |
+| Lane days | 552 | 536 | 536 | 536 | 26 | **38** | 16 | 0 | 10 | 9 | No tail |
+| Legs, with the failover | 632 | 616 | 619 | 627 | **52** | 20 | 6 | 0 | 4 | 18 | Four exclusions, and reruns of scans |
+| Prices | 665 | 665 | 667 | 667 | **45** | 16 | 4 | 0 | 19 | 15 | No tail |
+| The loss of 12 workers, invoices and files | 890 | 933 | 933 | 934 | 28 | 21 | 7 | 15 | 8 | 20 | A chain that ends in one task |
+
+| | Push | Ordered pull |
+|---|---|---|
+| The end of the window, s | 525 | 541 |
+| Busy core time until then, s per worker, from the shares | About 475 | About 505 |
+| The workers' CPU-seconds in the job | 63,066 | 64,562 |
+| Size of the two large shuffles, GiB | 380; 324 | 399; 385 |
+| From the loss until the next large stage starts, s | 96 | 74 |
+| Recomputed task-seconds | 10,019 | 8,109 |
+| Exclusions for the CPU; for a path | 7; 3 | 5; 1 |
+| Received bytes per scan | 46.8 | 43.1 |
+| Disk bytes read; written, per scan | 70; 91 | 60; 66 |
+| Peak disk, bytes per scan; the limit is 60 | 58.0 | **60.8** |
+| Requests, millions | 1.90 | 1.93 |
+| Stream lag p99, s | 2.2 | 1.3 |
+
+**Why push.** The two jobs were level when the workers died. Push then lost 22 s in the recovery, and about 20 s to the exclusion of a healthy worker. Both have causes that are not inherent in it, and [push-shuffle.md](push-shuffle.md#what-120-workers-showed) lists them.
+Pull's costs are inherent, and grow with the width: its blocks of 122 rows made the second shuffle 19% larger, which broke the limit on the disk, and each of its ranges asks every source. It also needs a separate mechanism to overlap a store-bound scan, and a second pass at 40 TB.
+This is a judgment on one pair of runs, and the wall time alone says the opposite.
+
+## What is left
+
+1. Repeat the deep run itself, with the faults first.
+2. The lists in [push-shuffle.md](push-shuffle.md#what-is-left) and [deep-run-budget.md](deep-run-budget.md).
+3. Packed rows between operators hardly changed the window's user time on these machines: 64 s against 65 s with splits on demand. Find out why.
+4. The stand-in does not bound the workers' page caches.

@@ -265,7 +265,7 @@ The master log keeps format 5. These stored formats are written only once versio
 - A partition that is too large for a task's memory, or for one task, is divided into [sub-partitions](../docs/sub-partitions.md). Its operators no longer spill, all slots share
   its stage, and the whole cluster recomputes a lost worker's part. Such a stage has more tasks than `batch.shuffle.partitions`.
 - A job whose tasks would each write a small file [writes fewer, larger files](../docs/sub-partitions.md#output-files) in a further stage.
-- Workers [fetch large partitions during a scan](../docs/sub-partitions.md#during-a-scan) that waits for storage.
+- Workers [fetch large partitions during a scan](../docs/sub-partitions.md#owners) that waits for storage.
 - In a job over large tables, `batch.shuffle.partitions` no longer fixes the task count of [tiny shuffles](../docs/sql.md).
 
 ### Short queries

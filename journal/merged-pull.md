@@ -78,10 +78,7 @@ They read 300 MB/s to send 35 MB/s, as the read-ahead of the kernel would cause.
 **The window stage gained little.** It had no shuffle waits on the base to begin with. In a profile of one worker, decoding the input took 9% of the task's samples, and the shuffle's I/O thread took a tenth of the core.
 The rest is the operators, and the kernel and tunnel at about 16 s per GB including stolen time.
 
-## What is left
+## Outcome
 
-1. Run it on 120 or more machines. The waits of the deep run grow with the number of sources, and 32 show only a part of them. There, a map has 7 KB per range, and a task's input of 200 MB leaves memory for only one task ahead.
-2. Measure the split in the task at its real size, and the first transfer during a store-bound scan. That transfer still uses the [range prefetch](range-prefetch.md), which needs no split for ordered maps, but the combination was not run.
-3. Let consecutive ranges share one read. Requests are per wave, but each range is still a read of its own within them.
-4. A small batch can still make a sparse column dense for a whole run, and a run never reviews its predictions.
-5. If this design is kept, split the outputs that are too coarse in the task as well. `PartitionSplitter`, `DuplicateRows` and the hints about unneeded sub-partitions can then be deleted.
+On [120 workers](deep-run.md#push-against-ordered-pull-on-120-workers), its job was faster than that of push, but its two large shuffles took more core time and more disk than is allowed. dcd3465b removed it; b8d6af47 has the code.
+Its exact reads with `posix_fadvise` remain. The split in the task at its real size, and the first transfer during a store-bound scan, were never measured.

@@ -7,14 +7,15 @@ A scan that waits for the store left the network idle. An [earlier push](pull-ag
 
 ## Design
 
-`batch.shuffle.strategy` = `push` selects it, and [the manual](../docs/sub-partitions.md#pushing-partitions-to-owners) states its rules.
+It is the only design for large shuffles since dcd3465b, which removed [ordered pull](merged-pull.md), the splits at the sources and the [prefetch of ranges](range-prefetch.md). cbeb033d removed the [prefetch of waiting tasks](recovery-latency.md).
+[The manual](../docs/sub-partitions.md#owners) states its rules.
 
 1. The leader extrapolates an exchange's size from its first maps, and gives each worker consecutive partitions (`PushPlanner`, `OwnerChooser`).
 2. An owner asks the sources in turn for "the next n maps that you have" (`SourceSchedule`). The sources serve byte ranges that are still in their page caches.
 3. The owner drops any map that it has already, scatters the blocks, and appends them to one file per sub-partition (`Subscriber`, `RunWriter`).
 4. When it has every map, it reports that once. The partition's tasks then become ready, prefer that worker, and need no source any more.
 
-Runs are only a copy. A task takes them as one group that lists its maps, so the reader's proof is unchanged. Whenever runs are unusable, the task reads the sources, with the existing rules for lost maps and broken paths.
+Runs are only a copy. A task takes them as one group that lists its maps, so the reader's proof is unchanged. Whenever runs are unusable, the task fetches its whole partition from the sources and splits it itself (`RangeSplitter`), with the existing rules for lost maps and broken paths.
 
 | Decision | Chosen | The alternative, and why not |
 |---|---|---|
@@ -106,6 +107,83 @@ It has 150 workers whose speeds differ by up to 30%, and two shuffles of 667 par
 
 The leader's CPU time was two to four times as high, which is under 3% of a core. Most of the addition is the pass over all partitions every 200 ms.
 
+### What 120 workers showed
+
+[deep-run.md](deep-run.md#push-against-ordered-pull-on-120-workers) has the comparison and its table. The changes below followed it. **Their gains have not been measured at that width.**
+
+| Finding | Evidence | Change |
+|---|---|---|
+| The loss of a worker that had taken single ranges moves whole partitions. | In the recovery, each source split about 340 partitions, besides the 600 that got new owners. Without splits, each of those would be a full transfer. | An owner keeps the runs of the ranges whose outputs are elsewhere (f870a222). That is about a tenth of the runs, or 2.5 bytes per scan by calculation. |
+| Sources that read an old shuffle are silent for seconds, and are excluded because others "cannot fetch" from them. | It happened in both jobs, at the start of the invoice window, to the holder of a one-task broadcast. For 8 s the sources read 100 to 200 MB/s to send 30 to 45, with 60% of the core in the kernel. The I/O thread does those reads, and the machines read ahead by 8 MB. | A file that is over 10 s old gets `posix_fadvise` for the exact 32 KB windows of a whole frame, before they are read (f870a222). |
+| A slow owner sent each of its ranges to the sources. | By construction | Its partitions get further owners once (f870a222). |
+| Push receives 3.7 more bytes per scan than pull. | The traffic rises only near the ends of the deduplication, the window, the legs and the prices: by about 0.8 GB per worker, or 3 bytes per scan. Those are ranges that idle workers take. | None. A taken range still costs its owner less than running it. |
+| Push writes 25 more bytes per scan. | Those are the runs of the three shuffles. The disk waits are 1%. | None. The runs exceed the page cache, and the sources' copy keeps a lost owner from rerunning every map. |
+| Both jobs sent 1.9 million requests, or about 14 s per worker. | By calculation, the owners sent a quarter of them. The stages with 16,000 tasks read only local runs. The others are probably the ten smaller stages that the fixed partition count gives 2,000 or more tasks. | None |
+
+On a worker with stored input, writing the runs took 10 s in user mode and 8 s in the kernel for about 240 million rows. No method had over 8% of its samples.
+
+### Owners instead of prefetches
+
+The prefetch let waiting tasks fetch the available maps into memory. Such tasks now get owners, during the second half of a scan with large answers, and whenever they wait for lost maps. A smaller shuffle has about three rounds, like the prefetch.
+
+An owner used to retry only when all maps were available, which never happens while workers keep failing. It now also retries after as many new outputs as it lacks maps.
+That does not replace `EarlyReadPolicy`, which stays for broadcasts and ranges of maps, since those have no owners. Without it, the simulated nightly job under five silent losses per second was 42% done after three times its duration, against over 50%.
+
+### Stored input, a sort and a small run
+
+**Question.** Does push use a store-bound scan, how fast is a sort of five times the workers' memory, and is a run of 10 million scans per worker slower than with the prefetch? One machine has neither a slow store nor bounded page caches.
+
+The new build had the shuffle of cbeb033d, but neither early uploads nor fingerprints. The workers had one core and 2 GB, and the storage nodes one core.
+
+**Stored input.** Two groups of 12 workers and 12 storage nodes ran 3.6 billion scans in 12 partitions at the same time, once each, with equal digests. Their CPU probes took 13.3 and 14.1 ms, and one worker of the new build was profiled during the scan.
+The job took **606 s instead of 711 s**, which is 1.17 times as fast and **misses** the target of 1.3. The same job took 575 s at 5a8f735f on other machines, so only the pair compares.
+
+| Phase | Its length at f8fc715c | Length | 50% | 90% | Last | Compute | Send | Stolen | Waits: store | Shuffle | No task |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| Scan | 286 | 320 | 319 | 320 | 320 | 27 | 31 | 6 | **35** | 0 | 0 |
+| Deduplication | 125 | 74 | 393 | 394 | 394 | **46** | 39 | 14 | 0 | 0 | 0 |
+| Window | 133 | 57 | 451 | 451 | 451 | **82** | 13 | 2 | 1 | 0 | 0 |
+| Lane days | 14 | 17 | 468 | 468 | 468 | 29 | **39** | 13 | 0 | 16 | 2 |
+| Legs | 61 | 55 | 522 | 523 | 523 | **73** | 18 | 4 | 0 | 3 | 1 |
+| Prices | 27 | 22 | 545 | 545 | 545 | **74** | 16 | 2 | 0 | 5 | 2 |
+| Invoices and files | 64 | 59 | 604 | 604 | 604 | **39** | 23 | 8 | 2 | 3 | 24 |
+
+No tail is longer than a second, and the two large stages are idle for at most 1%. The scan hides most of the first transfer: it adds 34 s, where it adds 79 s to a computed scan. The scan's cores still wait for the store for 35% of the time.
+The job takes 2.1 times the 286 s that the store needs. What remains is the CPU time after the scan. The peak disk use was 50.8 bytes per scan.
+
+**The sort.** `benchmarks/sort-run` sorted 600 million records of 100 bytes on 6 workers, from and to 8 storage nodes, once per build. It took **899 s, and 876 s at f8fc715c**. That is 11 MB per worker core-second, and **misses** the target of 29.
+The new build's output had the input's count and checksum. Its order was not checked at this size.
+
+| Phase | Its length at f8fc715c | Length | Compute | Send | Stolen | Waits: store | Limit |
+|---|---|---|---|---|---|---|---|
+| Sample | 252 | 240 | 10 | 25 | 1 | **62** | About 0 |
+| Scan; with push, also the transfer | 212 | 264 | 28 | **44** | 14 | 13 | 212, the store's reads |
+| Sort and upload | 369 | 352 | 27 | 22 | 5 | **45** | About 350, the store's writes |
+| Commit | 43 | 43 | | | | | About 0 |
+
+The limit is about 560 s, or 18 MB per core-second, so this store cannot reach the target. Push gains nothing here: the transfer overlapped the uploads before, and now it competes with the scan. It also keeps the rows twice, so a worker needs up to 20 GB of disk for its 10 GB.
+
+**The worst gap is the sample, which reads the whole input. It is not fixed.** It selects rows by the hash of all columns, and the boundaries include the tie breakers, so no column is pruned.
+
+| Option | Why it is not enough |
+|---|---|
+| Store the scan's rows, and read the store once | A third copy would not fit these disks, and a fast store is better read twice. |
+| Sample some splits, or the start of each | Files that are ordered by the key give a few huge ranges. |
+| Read only the declared keys, which are a tenth of the bytes | A hot key is then one range. |
+
+The next design is the last option with a check: sample the declared keys by position, count the sample's repeated keys in a small stage, and take today's sample only if one key fills half a range. The plan must first keep the declared keys apart from the tie breakers.
+That should save about 215 s. Why the commit of 1,024 files takes 43 s was not examined.
+
+**The small run** had 400 million stored scans in 132 partitions on 40 workers and 10 storage nodes. The builds alternated on the same machines, twice each, with equal digests.
+
+| | f8fc715c | Owners |
+|---|---|---|
+| Warm job, s | 53.5, 59.9 | 56.5, 53.1 |
+| Cold job until its commit, s | 82.6, 84.1 | 85.5, 79.8 |
+| The workers' CPU-seconds in the warm job | 562, 609 | 620, 603 |
+| Their garbage collection, s | 31, 30 | 66, 60 |
+
+The times do not differ measurably. The garbage collection doubled, probably because it copies the responses that wait in an owner's batch; pooled arrays should remove that.
 ## Wrong guesses
 
 - **Equal shares would do, because idle workers take ranges.** Each such range crosses the network twice, and the test machines' speeds differ by up to 1.7 times. Shares now follow the run times of the first maps.
@@ -113,18 +191,17 @@ The leader's CPU time was two to four times as high, which is under 3% of a core
 - **A stalled owner should give up.** One unresponsive source stalls all owners, which would all have deleted nearly complete runs. Now only the waiting tasks read the sources, and their reports identify the faulty worker.
 - **A size limit can be fixed at the start.** If the first maps are small, every owner exceeds it. It now follows the current estimate.
 - **The tasks of a large shuffle read one partition.** The planner combines small partitions, and the transfer was then wasted.
+- **Any shuffle beyond the memory should be pushed.** With 16,000 partitions on two workers of 160 MB, an owner wrote about 500 bytes per file and batch, and a test timed out. Owners now need 128 KB of task memory per partition.
 
 The gain of each of these changes by itself was not measured on separate machines.
 
 ## What is left
 
-1. Run 450 workers with 2,000 partitions. On 32 workers with 144 partitions, maps can write sub-partitions themselves, and a response needs only one or two maps. Neither holds in the real night.
-2. Skip the second pass when the maps' blocks are already ordered by sub-partition, as with [ordered pull](merged-pull.md). The owner then only copies bytes.
-3. To delete `PartitionSplitter`, three cases need owners: a few lost ranges of a partition, fewer partitions than workers, and the tasks that share a hot partition. A subscription to a worker's own maps, with a mask of the needed sub-partitions, covers all three, and moves recovered bytes only once.
-   The fallback after a failed transfer then becomes a subscription of the task's own worker.
-4. `RangePrefetchPlanner` is already unused with push, and can go with the option. `PrefetchPlanner` serves shuffles below the memory threshold: lower that threshold, keep small runs in memory, and measure 6 billion scans on 600 workers.
-   `EarlyReadPolicy` is unnecessary for a shuffle with owners, because an owner needs each map only at some time.
-5. A shuffle that gets owners only when its reader is planned is transferred before any of its tasks start. On a network that is slower than the cores, fetch it in several waves of partitions.
-6. Scatter threads run outside the slots, so resource groups do not account for them. Only recovery is throttled.
-7. Runs are deleted per partition. Deleting them per range would free the page cache sooner, which may matter at 450 workers, where a map waits about eight times as long for its last owner.
-8. A sort beyond memory, and a real store-bound scan, have not been measured with push.
+1. Run 450 workers. Each owns only four or five partitions of four ranges there, so a stage's tail is up to one task of 6 s. `SubPartitionSizing` still limits the ranges by the number of sources, which local runs do not need; try ranges of 4 to 7 million rows.
+2. The sort's sample, above.
+3. A recovery's new owners fetch the surviving maps at once, and so delay the reruns of the scan by about 18 s on busy cores. That is the same work in another order, but the tails between the levels then have nothing to fill them.
+4. A transfer that stalls sends every range of its partitions to the sources, each for the whole partition. One task per owner would be enough to find the faulty source.
+5. Sources read their files on the I/O thread, so a slow disk still makes all their connections silent.
+6. A shuffle that gets owners only when its reader is planned is transferred before any of its tasks start, for 6 to 10 s before the legs. On a network that is slower than the cores, fetch it in several waves of partitions.
+7. Scatter threads run outside the slots, so resource groups do not account for them. Only recovery is throttled.
+8. Six billion scans on 600 workers have not been repeated.

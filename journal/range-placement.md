@@ -31,3 +31,5 @@ A split that omits ranges is a repeated one. It runs on separate threads, which 
 
 A broadcast table that was too large to share was built in each pass of a task. The join now stays open. If it has spilled and no later operator needs the rows of a pass within that pass, it joins the probe rows
 of all passes at the end, so its partitions' tables are also built once.
+
+[Owners](push-shuffle.md) replaced this placement in dcd3465b.

@@ -32,3 +32,5 @@ A deduplication of 100M scans in three partitions, on three one-slot workers tha
 About 30% of the second stage moved into the scan, at the same CPU time. **The job was not faster:** the host slowed down meanwhile, and this scan did not read ahead, so any wait for a core lengthened it. By default such a scan gets no prefetch,
 nor does a cluster of under 32 workers, where the planner measures a shuffle before it plans its reader.
 For a scan that its store limits, 30% are 28 s of 575; that is a calculation. The rows were equal in all runs, also after a worker was killed between two rounds.
+
+[Owners](push-shuffle.md) replaced this mechanism in dcd3465b.
