@@ -28,7 +28,7 @@ A stage with a shorter sequence gets only the slots that are idle after the queu
 
 ## Results
 
-These are simulated seconds on 60 workers, as the mean of three seeds. A loss destroys a tenth of the workers, and the pause stops a rack for 20 s.
+These are simulated seconds on 60 workers, from before push became the only design, as the mean of three seeds. A loss destroys a tenth of the workers, and the pause stops a rack for 20 s.
 
 | | No fault | Idle in that run | Pause at 75% | Loss at 75% | Loss at 87% |
 |---|---|---|---|---|---|
@@ -42,6 +42,24 @@ The order gains only if holders are charged. Why it loses without that was not t
 
 A loss costs 60 to 72 s wherever it falls, because the survivors do a tenth of the whole job's work, either again or for the first time. On 30 workers, they are idle for 0 to 9 s of a recovery of 43 to 92 s, so it takes at most 1.16 times their busy time.
 **The target of 1.2 times the rerun task time is missed**: the recovery at 81% takes 63 s for 33 s of reruns. The rest is mostly the transfer of the lost partitions, and first runs that fill the gaps. Ordering cannot remove the transfers.
+
+### On 32 separate machines
+
+This is a **single run** of the base with the fault schedule, without a baseline beside it. The build also has early uploads and faster partial aggregates. **Its rows were not verified**: all tasks finished, but the commit failed
+because a staged file was missing, which also happened in a run without these changes.
+
+| | Earlier runs | This run |
+|---|---|---|
+| The job, s | 768, on other machines | 672 |
+| Exclusions | Some in five of seven jobs without faults; seven for the CPU on 120 workers | None |
+| Longest wait for input in the deduplication and the window, s | 43, on 120 workers | 3.7 |
+| Recovery, s | 63 | 78 |
+| Recomputed task time per survivor, s | 49 | 57 |
+
+The shipments' scan filled the ends of the scan, the deduplication, the window and the lane days, so the cores were at most 12% idle in any 8 s of those stages, until the lane days' last tasks.
+The recovery took 1.4 times its task time, as before. Its scans kept the cores busy, but the reruns of the deduplication and the window took 30 s for 10 s of tasks, and waited 1.6 and 2.7 s each for input.
+
+The TPC-H queries at scale 2, on four workers of one slot, had geometric means of 0.78, 0.61 and 0.61 s, against 0.73, 0.53 and 0.61 s before. The machine was overloaded, so a small loss is not ruled out.
 
 ### Checkpoints
 
@@ -80,8 +98,10 @@ The commit "Try waiting for suspect workers, and early moves from late holders" 
 ## What is left
 
 1. A pause of 20 s costs about 16 s, where the lost capacity is 1.3 s. The paused workers return with a backlog that only they can run cheaply. Only a later stage that starts on the other workers' outputs can fill that time.
-2. The shards of a recovered partition make half of its bytes or more cross the network twice. On 120 machines, each of two levels fetched for 5 s before its tasks ran.
+2. The shards of a recovered partition make half of its bytes or more cross the network twice. On 32 machines, the cores were 25 to 40% idle in those two levels, and the workers ran between 1 and 29 of their tasks.
+   Owners of disjoint sub-partitions would make every rerun local. That is worth up to 15 s, and is the first thing to try.
 3. Workers do not report the start of an attempt yet. `MovePolicy` and `AttemptEvacuator` still guess it, and a task that waits for a holder can get a backup that fetches from the same holder.
 4. The thresholds of `MovePolicy`, the stragglers, `isWorthDividing` and the three copy policies remain. `FinishEstimator` decides only about tasks with a holder.
 5. Planning from extrapolated sizes, and running a chain of tiny stages as one task, are not built.
-6. The failover on 120 machines stopped the job for 12 s. The first successor lost its leadership after 2 s, for a reason that was not examined.
+6. Repeat the TPC-H comparison on a quiet machine.
+7. The failover on 120 machines stopped the job for 12 s. The first successor lost its leadership after 2 s, for a reason that was not examined.
