@@ -53,22 +53,9 @@ class LookupJoinFaultTest {
     Path barrier = Files.createDirectory(directory.resolve("barrier"));
     String script =
         FaultFunctions.buildDeclarations(directory.resolve("functions"))
-            + """
-            SET 'batch.join.lookup' = 'always';
-            SET 'batch.join.broadcast.max-rows' = '0';
-            SET 'batch.shuffle.partitions' = '2';
-            SET 'batch.lineage-checkpoint.mode' = 'off';
-            CREATE TABLE numbers WITH ('connector' = 'range', 'end' = '%d');
-            """
-                .formatted(ROW_COUNT)
-            + QUERY.replace("BARRIER", "barrier(id, '%s')".formatted(barrier));
+            + createScript(ROW_COUNT, "barrier(id, '%s')".formatted(barrier));
     List<List<String>> rows = new ArrayList<>();
-    try (ProcessCluster cluster =
-        new ProcessCluster(
-            directory.resolve("cluster"),
-            ClusterSettings.create(3, 4).withWorkerSize(1, MemorySize.parse("230m")),
-            ProxyNetwork.Scope.NO_LINKS,
-            Map.of())) {
+    try (ProcessCluster cluster = startCluster(3, 4)) {
       List<String> workerIds =
           cluster.getLocalCluster().getDefinition().listWorkers().stream()
               .map(worker -> worker.id())
@@ -92,8 +79,49 @@ class LookupJoinFaultTest {
       assertThat(job.tasks().recomputedTaskCount()).isPositive();
       cluster.getClient().readResult(jobId, page -> rows.addAll(page.rows()));
     }
+    assertRowsOfDuckDb(rows, ROW_COUNT);
+  }
+
+  /** Each worker has several tasks of several passes, which fetch their matches together. */
+  @Test
+  void givesEachPassOfQueuedTasksItsOwnMatches() throws Exception {
+    long rowCount = 2 * ROW_COUNT;
+    List<List<String>> rows = new ArrayList<>();
+    try (ProcessCluster cluster = startCluster(1, 2)) {
+      String jobId =
+          cluster.getClient().submitJob(SubmitJobRequest.forScript(createScript(rowCount, "id")));
+      JobStatus job = cluster.getClient().waitForJob(jobId, _ -> {});
+      assertThat(job.error()).isNull();
+      assertThat(job.stages()).anyMatch(stage -> stage.name().contains("lookup"));
+      cluster.getClient().readResult(jobId, page -> rows.addAll(page.rows()));
+    }
+    assertRowsOfDuckDb(rows, rowCount);
+  }
+
+  private ProcessCluster startCluster(int masterCount, int workerCount) throws Exception {
+    return new ProcessCluster(
+        directory.resolve("cluster"),
+        ClusterSettings.create(masterCount, workerCount)
+            .withWorkerSize(1, MemorySize.parse("230m")),
+        ProxyNetwork.Scope.NO_LINKS,
+        Map.of());
+  }
+
+  private static String createScript(long rowCount, String barrierCall) {
+    return """
+    SET 'batch.join.lookup' = 'always';
+    SET 'batch.join.broadcast.max-rows' = '0';
+    SET 'batch.shuffle.partitions' = '2';
+    SET 'batch.lineage-checkpoint.mode' = 'off';
+    CREATE TABLE numbers WITH ('connector' = 'range', 'end' = '%d');
+    """
+            .formatted(rowCount)
+        + QUERY.replace("BARRIER", barrierCall);
+  }
+
+  private void assertRowsOfDuckDb(List<List<String>> rows, long rowCount) throws Exception {
     try (DuckDbOracle oracle = new DuckDbOracle(directory.resolve("oracle"))) {
-      oracle.execute("CREATE VIEW numbers AS SELECT * FROM range(%d) t(id)".formatted(ROW_COUNT));
+      oracle.execute("CREATE VIEW numbers AS SELECT * FROM range(%d) t(id)".formatted(rowCount));
       String expectedQuery =
           "SELECT CAST(COLUMNS(*) AS VARCHAR) FROM (%s)".formatted(QUERY.replace("BARRIER", "id"));
       String actualQuery = "VALUES ('%s')".formatted(String.join("', '", rows.getFirst()));

@@ -281,7 +281,10 @@ final class TaskExecution implements AttemptBody {
   /** Reads the rows of one pass. The first pass splits what the sources have sent unsplit. */
   private void readPass(int nodeIndex, ExchangeInput input, int passIndex, BatchConsumer output) {
     SliceRead read = requireNonNull(sliceReads.get(nodeIndex));
-    input.readPartition(read.getPartitionStart() + passIndex, output);
+    // An input without sub-partitions is the same in each pass. Its other partitions belong to the
+    // queued tasks that share its fetch.
+    input.readPartition(
+        read.getPartitionStart() + (read.hasSubPartitioning() ? passIndex : 0), output);
     if (input.getUnsplitData().getRowCount() == 0) {
       return;
     }
