@@ -4,7 +4,6 @@ import dev.keelson.columnar.BackgroundThreads;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.MemoryBudget;
-import dev.keelson.storage.hedging.HedgingHttpClient;
 import java.io.ByteArrayInputStream;
 import java.io.InputStream;
 import java.io.SequenceInputStream;
@@ -20,6 +19,7 @@ import org.slf4j.LoggerFactory;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
+import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.UploadPartRequest;
 import software.amazon.awssdk.services.s3.model.UploadPartResponse;
@@ -107,9 +107,43 @@ final class S3Upload extends ObjectUpload {
     return new ObjectMetadata(location.getUri(), objectLength, entityTag);
   }
 
+  /**
+   * The condition keeps the second request of a hedged pair from overwriting the first one's
+   * object. MinIO deletes a small object if such an overwrite is aborted; see
+   * journal/hedged-requests.md.
+   */
   @Override
   public ObjectMetadata completeUniqueName() {
-    return HedgingHttpClient.writeUniqueName(this::complete);
+    if (uploadId != null) {
+      return complete();
+    }
+    String entityTag =
+        location.executeRequest(
+            "write",
+            () -> {
+              try {
+                return putObject("*");
+              } catch (S3Exception e) {
+                if (e.statusCode() != PRECONDITION_FAILED) {
+                  throw e;
+                }
+                return readEntityTag();
+              }
+            });
+    return new ObjectMetadata(location.getUri(), objectLength, entityTag);
+  }
+
+  /** Returns the tag of the object that an earlier request of this upload has created. */
+  private String readEntityTag() {
+    HeadObjectResponse object =
+        client.headObject(request -> request.bucket(location.bucket()).key(location.key()));
+    if (object.contentLength() != objectLength) {
+      throw new KeelsonException(
+          ErrorCode.CORRUPT_DATA,
+          "Cannot write %s: it exists with %d bytes; expected %d"
+              .formatted(location.getUri(), object.contentLength(), objectLength));
+    }
+    return object.eTag();
   }
 
   @Override

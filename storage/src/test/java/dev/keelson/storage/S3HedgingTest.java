@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -41,6 +42,30 @@ class S3HedgingTest extends FakeS3Fixture {
 
     assertThat(bodies).hasSize(2).containsOnly(bodies.getFirst());
     assertThat(bodies.getFirst()).contains("content");
+  }
+
+  /** Like MinIO, the server loses an object whose overwrite is aborted. */
+  @Test
+  void hedgeDoesNotOverwriteTheObjectOfTheFirstRequest() throws IOException {
+    AtomicInteger writeCount = new AtomicInteger();
+    startServer(
+        exchange -> {
+          if (exchange.getRequestMethod().equals("HEAD")) {
+            exchange.getResponseHeaders().add("ETag", "first");
+            exchange.getResponseHeaders().add("Content-Length", "7");
+            sendResponse(exchange, 200, "");
+          } else if (!isHedge(exchange)) {
+            writeCount.incrementAndGet();
+          } else if (exchange.getRequestHeaders().containsKey("If-None-Match")) {
+            sendError(exchange, 412, "PreconditionFailed");
+          } else {
+            writeCount.incrementAndGet();
+            sendResponse(exchange, 200, "");
+          }
+        });
+
+    assertThat(uploadObject()).isEqualTo(new ObjectMetadata(URI, 7, "first"));
+    assertThat(writeCount).hasValue(1);
   }
 
   /** The slower request could replace the content of a later write. */

@@ -8,7 +8,6 @@ import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.http.AbortableInputStream;
 import software.amazon.awssdk.http.ContentStreamProvider;
@@ -23,8 +22,8 @@ import software.amazon.awssdk.http.SdkHttpRequest;
  * Sends a request a second time if its response is late, and returns the first response. See
  * journal/hedged-requests.md.
  *
- * <p>The slower of the two can still arrive at any later time. Besides reads, only writes that
- * cannot replace newer content are therefore hedged: conditional ones, and those of unique names.
+ * <p>The slower of the two can still arrive at any later time. Besides reads, only conditional
+ * writes are therefore hedged, since they replace no object.
  */
 public final class HedgingHttpClient implements SdkHttpClient {
   /** Marks the second request in the server's log. */
@@ -34,7 +33,6 @@ public final class HedgingHttpClient implements SdkHttpClient {
   private static final int MAX_BODY_BYTES = 1 << 20;
 
   private static final int TOO_MANY_REQUESTS = 429;
-  private static final ScopedValue<Boolean> HAS_UNIQUE_NAME = ScopedValue.newInstance();
 
   private final SdkHttpClient delegate;
   private final HedgingPolicy policy = new HedgingPolicy();
@@ -46,11 +44,6 @@ public final class HedgingHttpClient implements SdkHttpClient {
 
   public HedgingHttpClient(SdkHttpClient delegate) {
     this.delegate = delegate;
-  }
-
-  /** Calls {@code write}, whose object will never have other content. */
-  public static <T> T writeUniqueName(Supplier<T> write) {
-    return ScopedValue.where(HAS_UNIQUE_NAME, true).call(write::get);
   }
 
   @Override
@@ -73,7 +66,7 @@ public final class HedgingHttpClient implements SdkHttpClient {
     return switch (request.method()) {
       case GET, HEAD -> true;
       case PUT ->
-          (HAS_UNIQUE_NAME.isBound() || request.firstMatchingHeader("If-None-Match").isPresent())
+          request.firstMatchingHeader("If-None-Match").isPresent()
               && request
                   .firstMatchingHeader("Content-Length")
                   .filter(length -> Long.parseLong(length) < MAX_BODY_BYTES)
