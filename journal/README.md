@@ -25,6 +25,7 @@ of its decision; the [manual](../README.md#documentation) describes the present.
 - [The SQL front end: how much of Calcite to use](sql-front-end.md): Keelson uses none of Calcite's optimizer, because views must be shared nodes of one plan that a new leader can continue.
 - [A generated grammar, and name resolution outside Calcite](grammar-and-binder.md): Keelson replaces productions of Calcite's grammar at build time and resolves names itself, because token rewriting and Calcite's validator gave wrong rows.
 - [Inferred filters and quadratic subqueries](inferred-filters.md): Five rewrites of batch plans push filters further and remove quadratic subqueries, except for a `NOT IN` of several columns with NULLs.
+- [Plans that depended on spelling, skew or size](plan-cliffs.md): Pruning by evaluation, derived keys, divided windows and field pruning remove most of the known slow shapes, and the entry lists the rest.
 - [Cutting stages from measured sizes](stage-planning.md): The planner only adds stages, from measured sizes, and masking unread columns removes a third of the nightly job's shuffled bytes.
 - [Rounds of joins in one stage](join-chains.md): Running 14 rounds of joins in one stage cut the warm nightly job from 35 s to 29 s with 2,000 partitions, and gained nothing with adaptive ones.
 - [A budget for planning](planning-budget.md): The leader samples the heap and interrupts an expensive planner, which costs nothing measurable and needs no child process.
@@ -41,6 +42,8 @@ of its decision; the [manual](../README.md#documentation) describes the present.
 - [Large broadcast join tables](broadcast-join-tables.md): Building in passes from measured value ranges needs about a third of the memory, and cut the warm nightly job from 17.6 s to 14.4 s.
 - [Building shared join tables with several threads](parallel-join-builds.md): Tasks that wait for a shared join table help to build it; the gain was not measured.
 - [Optimizer rules and kernels for common query patterns](query-patterns.md): Rules and kernels cut the geometric mean of the 30 queries for which they were written from 278 ms to 207 ms.
+- [String queries, and the fixed time of one machine](string-queries.md): Literal `LIKE` patterns in scans and faster UTF-8 validation raise string queries from 0.63 to 0.70 times DuckDB's speed.
+- [Joins on inequalities](inequality-joins.md): Sampled ranges as one more key, and a sorted index, give inequality joins the hash join's shuffle, spilling and join types.
 - [Join pages and their distribution](join-pages.md): A broadcast of bit-packed pages has 63 MiB instead of 175, and cut a second job on 25 workers from 11 s to 6.4 s.
 - [Sorts, top ranks and windows](sorting.md): Moving columns costs more than the radix sort, so windows sort in 64 hash buckets and deduplication sorts only keys that may repeat.
 - [Long window frames and large values](long-frames.md): A counting tree over sorted ranks ends the quadratic cost of distinct and percentile frames, and every batch is bounded at 2 MiB.
@@ -54,14 +57,18 @@ of its decision; the [manual](../README.md#documentation) describes the present.
 - [Pull against push shuffle](pull-against-push.md): At 130 MB per worker, push took 94.5 s and pull 94.6 s, because the slow shuffles had come from a defect of the fetcher.
 - [Packed rows in exchanges, windows and deduplication](packed-rows.md): Packed rows and reused arrays made the warm nightly job 1.22 times as fast, at equal shuffled bytes.
 - [Rows that stay packed between operators](row-layouts.md): Passing packed rows between operators gains 1.05 times on a loaded Xeon and nothing in warm jobs on an idle EPYC, which misses the target of 1.15.
+- [Counts and sums in one word, and the rest of the packed-row step](packed-sums.md): With a group's count and sums in one word, packed rows save 8 to 14% of the CPU time, short of the 15% required for generated pipelines; the wall time on an idle machine is unchanged.
 - [Fewer shuffle bytes: correlated columns and runs](correlated-columns.md): Residuals and runs remove about a third of the large shuffles' bytes, but the disks' peak of 48 bytes per scan misses the target of 45.
 - [The cost of a shuffled row](shuffle-speed.md): The kernel cost as much as the codec, so fewer bytes and direct reads of local files came before vector packing.
 - [2,000 maps times 2,000 reducers on 8 workers](small-shuffle-blocks.md): Storing ranges of partitions in one block, and small outputs in one file, cut the cold job from 67 s to 46 s.
-- [Sub-partitions: splitting large partitions at their sources](sub-partitions.md): Sources split large partitions on demand, so partitions of 25 million rows take 29 s instead of 50 s, about as long as small ones.
-- [The ranges of a partition on few workers](range-placement.md): At most four workers share a partition, so by calculation a loss of 10% reads 34% of the partitions again instead of 81%.
-- [Prefetching ranges during the scan](range-prefetch.md): Prefetching moved 30% of the next stage into the scan, but the one measured job was not faster.
-- [Ordered pull: maps that write sub-partitions](merged-pull.md): Maps that order their rows by sub-partition need no second pass, so the deduplication on 32 machines takes 89 s against 124 s with splits on demand.
-- [Pushing large shuffles to owners](push-shuffle.md): Owners that fetch during the maps took 651 and 691 s against 733 s on 32 machines, which ties with ordered pull and misses the target of 1.3 times.
+- [Sub-partitions: splitting large partitions at their sources](sub-partitions.md): Sources split large partitions on demand, so partitions of 25 million rows take 29 s instead of 50 s, about as long as small ones. Owners have replaced it.
+- [The ranges of a partition on few workers](range-placement.md): At most four workers share a partition, so by calculation a loss of 10% reads 34% of the partitions again instead of 81%. Owners have replaced it.
+- [Prefetching ranges during the scan](range-prefetch.md): Prefetching moved 30% of the next stage into the scan, but the one measured job was not faster. Owners have replaced it.
+- [Ordered pull: maps that write sub-partitions](merged-pull.md): Ordered maps finished first on 120 workers, but needed more core time and disk for the large shuffles, and were removed.
+- [Pushing large shuffles to owners](push-shuffle.md): Owners are the only design for large shuffles; stored input on 12 workers is 1.17 times as fast, and a sort is no faster, because its sample reads the whole input.
+- [Deduplication by fingerprints](fingerprints.md): Fingerprints remove a third of the nightly job's bytes, but cost about 8% in two stages without a network, so the choice depends on the network's cost.
+- [Lookup joins, and the other bytes after the window](lookup-joins.md): Lookups remove the round trip of the shipments; partial aggregates that span tasks would gain only 2 to 4 s, and were not built.
+- [Early uploads](early-uploads.md): A spool and a result in two steps cut the last phase on 32 workers from 107 s to 75 s, and it is now bound by the store.
 - [Memory traffic between operators, and why wide rows are shuffled twice](exchange-memory-traffic.md): Buffered scatters and fewer copies save about 5% of the CPU time, and shuffling wide rows once would save at most 9%.
 - [The serial stages of a large job](serial-stages.md): The number of shuffles in sequence matters more than their bytes, so the planner removes and overlaps stages.
 - [The size of output files](output-files.md): A later stage writes small outputs, so the invoice lines of a job with 2,000 partitions have 16 files instead of 2,000.
@@ -79,6 +86,7 @@ of its decision; the [manual](../README.md#documentation) describes the present.
 - [Broken paths between live workers](broken-paths.md): The leader excludes the few workers that cover all blocked pairs, which cut a simulated job from 74.8 s to 49.2 s.
 - [Workers that are reclaimed, with and without notice](preemptible-workers.md): If half of the workers are replaced during a simulated job, it takes at most 1.09 times as long with notice and 1.38 times with crashes.
 - [Slow workers](gray-failures.md): Late work selects candidates, and a probe beside random peers that discounts the worker's own load decides their exclusion.
+- [Scheduling from estimates: holders, stage order and recovery](schedule-estimates.md): Charging a moved task to the holder of its input, and ordering stages by depth, shorten the simulated deep run by 13 s; forced checkpoints and waiting for paused workers do not pay.
 - [Resource groups](resource-groups.md): Credits of slot time and a queue per group let a job of weight 1,000 take 1.1 times its usual duration beside 150 light jobs.
 - [Disk pressure](disk-pressure.md): A worker that is short of space evicts the outputs that are cheapest to recompute, which the scheduler treats as an ordinary loss.
 - [Failures inside a worker](worker-failures.md): Only the holder of a corrupt output deletes it, and checks that are inserted into user code let a worker cancel an endless loop.
@@ -111,7 +119,8 @@ of its decision; the [manual](../README.md#documentation) describes the present.
 - [Publication on workers](publication-on-workers.md): Workers publish commits so that no commit can exhaust the leader's heap, which costs a small Delta job up to 16 ms.
 - [Connectors against the contracts of S3, Kafka, PostgreSQL and Delta](service-contracts.md): A comparison with the services' contracts corrected about 20 assumptions, but only a test found the worst, a Kafka marker that looked absent.
 - [The scan, the sinks and the commit on an object store](object-store-requests.md): The store bounds the scan, so aligned requests gain little, but a sink task that yields its slot during its upload saves a third of its stage.
-- [Hedged storage requests](hedged-requests.md): Repeating late requests within a token budget cut a stream's lag p99 from over 20 s to 2 s when 1% of the requests take 20 s.
+- [Hedged storage requests](hedged-requests.md): Repeating late requests within a token budget cut a stream's lag p99 from over 20 s to 2 s when 1% of the requests take 20 s. Hedged writes must be conditional, because MinIO can delete an object whose overwrite is aborted.
+- [Managed S3, Kafka and PostgreSQL](managed-services.md): The refusal of an accepted login is an outage, and buckets have variables of their own; no hosted service was tested.
 - [The outcome of an abandoned commit](commit-outcomes.md): A partial commit cannot be prevented, so its job ends as `ABANDONED`, and write intents and fences determine each table's state.
 - [A stream's commit in three round trips](commit-pipeline.md): The unchanged checks run on predicted results that are verified before `COMMIT`, so a PostgreSQL commit takes 3 round trips instead of 70.
 - [Request ids and refusals](request-ids.md): The ids of writing jobs are archived behind a Bloom filter and never expire, and a logged count makes each refusal final.
@@ -119,7 +128,7 @@ of its decision; the [manual](../README.md#documentation) describes the present.
 - [DELETE, UPDATE and REPLACE WHERE on Delta tables](row-changes.md): A correction is an ordinary query over row ids, and changed 10% of a table about five times as fast as Spark.
 - [MERGE as one join](merge.md): `MERGE` is planned as ordinary queries over one join and needs no operator of its own.
 - [Patterns, malformed records, load keys and single files](file-loading.md): A second scan reports each malformed record once, and load keys in the master log make a repeated load write nothing.
-- [Table formats: write the algorithms once](table-formats.md): The table algorithms are written once over typed snapshots, files and changes, at no measurable cost; Iceberg has reads but no connector yet.
+- [Table formats: write the algorithms once](table-formats.md): The table algorithms are written once over typed snapshots, files and changes, at no measurable cost.
 - [Delta: statistics, deletion vectors and the features of other engines](delta-features.md): With deletion vectors and a row limit for small files, a stream's upsert writes 1.8 rows per change instead of about 4,000.
 - [ALTER TABLE, RESTORE, OPTIMIZE and VACUUM](table-commands.md): Each command is a sink with the fencing and the marker of any write, and `VACUUM` deletes files only after its commit.
 - [Delta: concurrent writers](delta-conflicts.md): A job that rewrites a table is ordered before concurrent blind appends and fails on other changes, which is Delta's WriteSerializable level.
@@ -140,6 +149,9 @@ of its decision; the [manual](../README.md#documentation) describes the present.
 - [Stream operators whose cost follows the change](change-evaluators.md): Evaluators with the same stored rows give Nexmark 5.0 times Flink SQL's events per CPU-second on nested events and 4.7 times on flat ones.
 - [Keyed state of stream operators](stream-state.md): One log-structured merge tree in hash order serves as both snapshot and spill, and takes about a tenth of RocksDB's CPU time per key.
 - [State whose costs do not grow with its size](stream-large-state.md): Batched reads, restores on demand and tiered merges cut the first checkpoint after a restore of 2.6 GiB of increasing keys from 6 s to 0.4 s.
+- [Ordered state](ordered-state.md): A tree per large key makes a checkpoint's cost follow its changes, but a backlog of random values is at best as fast as before.
+- [Backfills](backfills.md): Running a stream plan's own stages as batch tasks makes a large fill 3 to 9 times as fast, without a second implementation of an operator.
+- [Savepoints, and replays that are proved equal](savepoints.md): A replay from a savepoint is accepted only if its plan and a checksum of its rows are equal, and commit positions are stored beside the publication, not before it.
 - [Sinks that the server bounds](sink-throughput.md): Staged Kafka batches and binary `COPY` let one publisher write about 4 million rows per second to Kafka and append 1.5 million to PostgreSQL.
 - [Event time: watermarks per partition](event-time.md): Each partition has its own watermark and is idle only after 60 s of being reachable and empty, so outages make no punctual event late.
 - [Watermarks follow arrival times](arrival-times.md): An event advances the watermark only once its arrival time has reached it, but a wrong time in the past remains undecidable.

@@ -49,6 +49,8 @@ Two groups of 32 workers ran at the same time, once each, with push and 8 billio
 
 The job gained less than its last phase, because that run recomputed 195 tasks in the scans' window, which then took 90 s instead of 79, and the next stage started 8 s late.
 
+Later runs failed because the store lost a small file; [hedged requests](hedged-requests.md) has the cause.
+
 ## What is left
 
 The cores now idle for the last 32 s, while the store takes the files. The invoice lines depend on the last aggregate of the job, so their upload cannot start earlier.

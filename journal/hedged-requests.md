@@ -14,8 +14,13 @@ A commit makes about ten requests one after another, and the only limit on each 
 | Hedging in the HTTP client, until the response's headers | Chosen. One class covers reads, listings and writes, only the winner's body is read, and the first request stays on the caller's thread. |
 
 **Which writes.** The slower request can arrive at any later time. For a name that is written again, it would bring back old content. A first version hedged every `ObjectUpload`, but a review of the callers
-found two that reuse a name: the list of a commit's rejected rows, and the empty file of an output directory. Hedging is therefore opt-in (`completeUniqueName`), and automatic only for conditional writes.
+found two that reuse a name: the list of a commit's rejected rows, and the empty file of an output directory. Only conditional writes are therefore hedged, and `completeUniqueName` is one.
 If the first request of a write is refused while its hedge is pending, the attempt counts as failed, so that `WriteFailures` leaves the write in doubt.
+
+**A lost object.** Writes of unique names were at first hedged without a condition, on the guess that overwriting an object with equal content is harmless. With [early uploads](early-uploads.md), many small files met a saturated store,
+and two of four runs on 32 workers failed at their commit because a staged file was missing. A distributed MinIO undoes a write that fails on some drives, as one does whose client disconnects, and for a small object the undo deletes the earlier version too.
+Two local MinIO nodes without parity showed it: after a successful write, a second one was aborted at a random time. That lost 73 of 1,374 objects without a condition, and none of 1,833 with `If-None-Match`.
+The commit's verification caught the loss in those jobs, but the slower request can also arrive after a verification.
 
 **Budget.** A hedge needs a token, 20 responses earn one, and at most 10 are saved. One throttled response removes all tokens, so a store that throttles one request in twenty gets no hedge.
 The delay is three times a running estimate of the 95th percentile, and at least 0.5 s. A store that is slow for all requests raises it within about 30 responses.

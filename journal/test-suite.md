@@ -66,3 +66,8 @@ With a fixed seed, `WindowOperatorTest` failed now and then on a `MIN` over a `R
 | DuckDB gets the equal bound `CURRENT ROW` (chosen) | 0 of 20; on an overloaded host 7 of 19 runs failed without a row mismatch, probably by a timeout |
 
 `WebUiTest` and `FullDiskTest.batchJobAvoidsAFullWorker` each failed once because they saw no effect of their fault. The causes are not known.
+
+## The linters as separate jobs
+
+Maven linted the modules in the order of their dependencies, which took 18 minutes of a full run of 25 to 30. `scripts/check-java` now lints one source set against the compiled classes, so the 35 source sets need no order.
+On an overloaded machine, the longest took 196 s, and all of them 462 s on six cores.
