@@ -70,6 +70,8 @@ The test uses a throttled store, kills a worker and the leader between the two r
 
 ### 3. Deduplication by fingerprints
 
+[fingerprints.md](fingerprints.md) has the design that was built, and [lookup-joins.md](lookup-joins.md) has changes 5 and 8.
+
 The rule applies to a `TopRankNode` with a limit of 1 whose consumer shuffles by other keys, if a sample shows few duplicates. It is a new class that `NodePlacer` calls before `Exchanges.distributeInput`.
 
 1. The maps write the wide rows once, by the consumer's key. They also write sorted, delta-coded fingerprints of the rank key, each with its row's partition.

@@ -32,7 +32,29 @@ If the sample misses such a key, the subtraction shuffles both inputs again by a
 
 ## Results
 
-The measurement on separate machines is not yet complete.
+### 8 billion computed scans on 32 separate one-core machines
+
+These are single, simultaneous runs of one build with push, on two groups of machines, beside the stream and the small jobs. The group with fingerprints had slower processors: its probes took 18.4 ms against 16.0.
+Its digests equal those of f8fc715c. The other job failed at its commit, because a staged file was missing in the store, so its output was not verified.
+
+| | Shuffle | Fingerprints |
+|---|---|---|
+| Scan, with the transfer of its output, s | 304 | 318 |
+| From the scan to the window, s | 93 | 47 |
+| Window, s | 55 | 60 |
+| These three together, s | 452 | 425 |
+| The job, s | 636 | 596 |
+| Received bytes per scan | 39, from the hosts' counters | 26.5 |
+| Peak disk bytes per scan | 51.6, in an earlier run | 54.6 |
+
+**The plan itself gains 27 s**, and the target of 32 bytes per scan is met. The other 13 s arose in stages that it does not change. The sample took 10 task-seconds, while other scans used the cluster.
+
+| Phase | 50% | 90% | Last | Compute | Kernel and tunnel | Stolen | Waits: shuffle | No task | What limits it |
+|---|---|---|---|---|---|---|---|---|---|
+| Scan | 316.1 | 317.6 | 317.8 | 77 | 17 | 6 | 0 | 0 | The generator |
+| Merge and relay | 337.9 | 337.9 | 338.0 | 38 | 36 | 15 | 3 | 8 | The transfer of 0.7 GB per worker, and 7.7 s of the worker's CPU time |
+| Candidates and duplicates | 364.9 | 365.1 | 365.2 | 34 | 25 | 5 | 14 | 21 | A worker reads 5.3 GB from its disk for 3.4 GB of stored rows, and idles for a third of the time. |
+| Window | 422.3 | 424.7 | 424.8 | 73 | 17 | 4 | 2 | 2 | Operators |
 
 ### On one machine
 
@@ -59,8 +81,10 @@ Half of the encoding was the growth of its buckets, which are now pooled chunks.
 
 ## What is left
 
-1. A consumer that needs no shuffle could read the stored rows without the candidates, together with the winners. That would remove the only shuffle of a deduplication that feeds a sink. It needs an exact set instead of the Bloom filter.
-2. `NetworkCosts` assumes 15 ns per byte until a stage has fetched from 16 workers, and it does not measure the owners' transfers. A small cluster on a fast network therefore loses the 8%.
-3. The limits of 4% duplicates and 16 million rows per slot are estimates, not measured break-even points.
-4. The stored copy and the shuffle pack the same columns twice, and the copy stays on disk as long as the shuffle, because a map has one file.
-5. The input must be a scan, with projections, unions and broadcast joins, because the sample reads splits.
+1. The 47 s between the scan and the window could be about 20. The fingerprints are smaller than the task memory, so they get no owners, and are transferred only after the scan. The cause of the idle time in the extraction has not been examined; tasks that move away from their stored rows are a guess.
+2. The plan has not been measured with a scan that waits for the store, where it should gain most.
+3. A consumer that needs no shuffle could read the stored rows without the candidates, together with the winners. That would remove the only shuffle of a deduplication that feeds a sink. It needs an exact set instead of the Bloom filter.
+4. `NetworkCosts` assumes 15 ns per byte until a stage has fetched from 16 workers, and it does not measure the owners' transfers. A small cluster on a fast network therefore loses the 8%.
+5. The limits of 4% duplicates and 16 million rows per slot are estimates, not measured break-even points.
+6. The stored copy and the shuffle pack the same columns twice, and the copy stays on disk as long as the shuffle, because a map has one file.
+7. The input must be a scan, with projections, unions and broadcast joins, because the sample reads splits.

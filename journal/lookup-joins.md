@@ -20,7 +20,20 @@ The deep run's tasks had 41% distinct customers. That gives an estimated 35 GB o
 
 ## Results
 
-The measurement on separate machines is not yet complete.
+The nightly job ran with 16 million computed scans on two workers that could not read each other's files. Broadcasts were limited to 20,000 rows, so both the device biases and the discounts were too large.
+These are single, simultaneous runs on a busy machine, and the lookups still had the bug below, so only their bytes are reliable.
+
+| | Shuffled joins | Lookups |
+|---|---|---|
+| Exchanges for the discounts, MiB | 16.7, and about 15 to return | 0.7 and 0.9 |
+| Exchanges for the biases, MiB | 200, and 189 to return | 1.5 and 2.3 |
+| Received bytes per scan | 42.3 | 30.0 |
+| CPU-seconds | 106 | 110 |
+
+No time has been gained on one machine, and none has been measured on a network. The rule therefore requires an estimated saving of 60 ns of transfer per row.
+
+**The first version gave wrong results**, which only this comparison of digests showed. The queued tasks of a worker share one fetch of consecutive partitions, and a task added its pass index to its partition, which had been 0 for every such input.
+A later pass thus read the next task's matches. The fuzzer's runner has no shared fetches, and the fault test had one task per worker. `LookupJoinFaultTest` now also has the query and the cluster size that reproduced it. With the fix, the nightly job has the right digests with both lookups and fingerprints.
 
 ## What was not built
 

@@ -55,7 +55,7 @@ class LookupJoinFaultTest {
         FaultFunctions.buildDeclarations(directory.resolve("functions"))
             + createScript(ROW_COUNT, "barrier(id, '%s')".formatted(barrier));
     List<List<String>> rows = new ArrayList<>();
-    try (ProcessCluster cluster = startCluster(3, 4)) {
+    try (ProcessCluster cluster = startCluster(3, 4, "230m")) {
       List<String> workerIds =
           cluster.getLocalCluster().getDefinition().listWorkers().stream()
               .map(worker -> worker.id())
@@ -87,7 +87,7 @@ class LookupJoinFaultTest {
   void givesEachPassOfQueuedTasksItsOwnMatches() throws Exception {
     long rowCount = 2 * ROW_COUNT;
     List<List<String>> rows = new ArrayList<>();
-    try (ProcessCluster cluster = startCluster(1, 2)) {
+    try (ProcessCluster cluster = startCluster(1, 2, "400m")) {
       String jobId =
           cluster.getClient().submitJob(SubmitJobRequest.forScript(createScript(rowCount, "id")));
       JobStatus job = cluster.getClient().waitForJob(jobId, _ -> {});
@@ -98,11 +98,12 @@ class LookupJoinFaultTest {
     assertRowsOfDuckDb(rows, rowCount);
   }
 
-  private ProcessCluster startCluster(int masterCount, int workerCount) throws Exception {
+  private ProcessCluster startCluster(int masterCount, int workerCount, String memory)
+      throws Exception {
     return new ProcessCluster(
         directory.resolve("cluster"),
         ClusterSettings.create(masterCount, workerCount)
-            .withWorkerSize(1, MemorySize.parse("230m")),
+            .withWorkerSize(1, MemorySize.parse(memory)),
         ProxyNetwork.Scope.NO_LINKS,
         Map.of());
   }
