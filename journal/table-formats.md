@@ -37,7 +37,7 @@ Delta keeps 7,100, of which 900 implement the interfaces; the rest is its log, i
 
 A script with dependent steps can build on the same types: `FileCodec.convertStagedFile` and `TableFile.withDeletionVector` give the files of an uncommitted state.
 
-`TableFormatContract` states what the algorithms expect of a format. Only Delta runs it so far, because it commits.
+`TableFormatContract` states what the algorithms expect of a format. Delta and Iceberg run it.
 
 ## Cost
 
@@ -87,7 +87,7 @@ The same mapping carries Iceberg's name mapping and default values. It also made
 
 ## Iceberg reads
 
-`IcebergFormat` reads format versions 2 and 3. No connector offers it yet.
+`IcebergFormat` reads format versions 2 and 3. [Catalogs and writes](iceberg-catalogs.md) have their own entry.
 
 - It reads manifests with iceberg-core, but not through the library's scan. That scan has no fixed order, and it drops delete files by the filter, so a file's key would depend on the query.
   `DeleteIndex` applies the specification's rules instead.
@@ -111,17 +111,9 @@ a position delete file that it had written had a NULL partition value. The table
 
 ## What is left
 
-1. **Catalogs.** Implement `IcebergFormat.TableLoader` for REST, then `CREATE CATALOG` and three-part names. Give the format a store with vended credentials. Nothing has read Iceberg through SQL, from S3, or under faults yet.
-2. **Versions for users.** `VERSION AS OF` and the history use sequence numbers, but users know snapshot ids. Time travel by a time follows the ancestors of the head, whereas Spark follows the snapshot log, which differs after a rollback.
-   `IcebergHistory` loads the table at each call.
-3. **Streams need the schema in their position.** `TableStreamReader` takes the schema of a version from `loadVersion`, which for Iceberg may be older than the job's. After a rename without a later snapshot, it would read NULL.
-   Store the schema id in `SourceVersion` before offering streams. `IcebergCommit.forEachEntry` compares two whole snapshots; an append should read only its new manifests.
-4. **Writes.** Implement the methods that call `createWriteError`, and run `TableFormatContract` and `SinkContract`. These parts of the algorithms still assume Delta:
-   - `hasSeenToken` lets a committer report a commit as absent. Iceberg must return false after a request with an unknown outcome, until a new snapshot has fenced it.
-   - `RollbackDetector` finds rollbacks as commits. An Iceberg rollback moves the head, so `findMarker` must check that the marker's snapshot is an ancestor.
-   - `ReplacedFiles` and the writers' `TableLayout` know only identity partitions. A compaction must skip files of an earlier specification, for which `PartitionValueCheck` has a filter.
-   - `StagedFileVerifier` looks for the candidate lists of `VACUUM` in the table's store, although they are in the job's directory.
-5. **Equality deletes are read again for each split,** in sets of 8 MB that no reservation covers. A table with thousands of such files needs a shared, reserved map per partition, and pruning by their bounds.
-6. **Every split repeats the field ids,** with about 10 bytes and the name per field. Wide tables need them once per scan, as do the stored names of Delta's column mapping.
-7. Unsupported columns (nanosecond timestamps, variants, nested defaults) refuse their table instead of being hidden. PyIceberg is not yet an oracle.
-8. A stream's upsert into a small table reads the file of its previous commit back, with four sequential requests. The committer could keep those rows; see `commit-pipeline.md`.
+The steps for catalogs, writes and streams are in [iceberg-catalogs.md](iceberg-catalogs.md#what-is-left).
+
+1. **Equality deletes are read again for each split,** in sets of 8 MB that no reservation covers. A table with thousands of such files needs a shared, reserved map per partition, and pruning by their bounds.
+2. **Every split repeats the field ids,** with about 10 bytes and the name per field. Wide tables need them once per scan, as do the stored names of Delta's column mapping.
+3. Unsupported columns (nanosecond timestamps, variants, nested defaults) refuse their table instead of being hidden.
+4. A stream's upsert into a small table reads the file of its previous commit back, with four sequential requests. The committer could keep those rows; see `commit-pipeline.md`.

@@ -43,13 +43,7 @@ public final class DeltaConnector implements Connector {
 
   @Override
   public Set<TableCapability> getCapabilities(TableDefinition table) {
-    return Set.of(
-        TableCapability.INFERS_COLUMNS,
-        TableCapability.STORES_SCHEMA,
-        TableCapability.HAS_FILE_SPLITS,
-        TableCapability.REJECTS_ROWS,
-        TableCapability.REMOVES_ROWS,
-        TableCapability.HAS_HISTORY);
+    return TableSources.CAPABILITIES;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.keelson.connectors.iceberg;
 
+import com.google.common.collect.Sets;
 import dev.keelson.connectors.iceberg.metadata.IcebergFormat;
 import dev.keelson.connectors.iceberg.rest.CatalogOptions;
 import dev.keelson.connectors.iceberg.rest.RestCatalog;
@@ -27,14 +28,7 @@ public final class IcebergConnector implements Connector {
 
   @Override
   public Set<TableCapability> getCapabilities(TableDefinition table) {
-    return Set.of(
-        TableCapability.INFERS_COLUMNS,
-        TableCapability.STORES_SCHEMA,
-        TableCapability.HAS_FILE_SPLITS,
-        TableCapability.REJECTS_ROWS,
-        TableCapability.REMOVES_ROWS,
-        TableCapability.HAS_HISTORY,
-        TableCapability.HAS_CATALOG);
+    return Sets.union(TableSources.CAPABILITIES, Set.of(TableCapability.HAS_CATALOG));
   }
 
   @Override

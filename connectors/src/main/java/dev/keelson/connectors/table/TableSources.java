@@ -1,5 +1,7 @@
 package dev.keelson.connectors.table;
 
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Sets;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.Field;
 import dev.keelson.connectors.encoding.Messages;
@@ -12,6 +14,7 @@ import dev.keelson.protocol.plan.TableCommand;
 import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.spi.ConnectorContext;
 import dev.keelson.spi.Split;
+import dev.keelson.spi.TableCapability;
 import dev.keelson.spi.TableColumns;
 import dev.keelson.spi.TableSource;
 import dev.keelson.storage.ObjectUris;
@@ -23,6 +26,16 @@ import java.util.stream.IntStream;
 
 /** Creates the sources of a table in any {@link TableFormat}. */
 public final class TableSources {
+  /** What the algorithms give a table of any format. */
+  public static final ImmutableSet<TableCapability> CAPABILITIES =
+      Sets.immutableEnumSet(
+          TableCapability.INFERS_COLUMNS,
+          TableCapability.STORES_SCHEMA,
+          TableCapability.HAS_FILE_SPLITS,
+          TableCapability.REJECTS_ROWS,
+          TableCapability.REMOVES_ROWS,
+          TableCapability.HAS_HISTORY);
+
   private TableSources() {}
 
   /**

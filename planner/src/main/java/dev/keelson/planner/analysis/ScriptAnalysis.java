@@ -75,7 +75,14 @@ public final class ScriptAnalysis {
         new CatalogRelations(
             this, new CatalogEditor(request.catalog(), request.session().user()), warehouse);
     this.externalTables = new ExternalTables(this, catalog.getEditor());
-    scope.setCatalogResolver(catalog::findRelation, catalog.getEditor()::hasCatalog);
+    scope.setCatalogResolver(
+        catalog::findRelation,
+        name ->
+            catalog
+                .getEditor()
+                .findEntryIgnoringGrants(TableName.ofSchema(name))
+                .filter(entry -> entry.getKind() == CatalogEntry.Kind.SCHEMA)
+                .isPresent());
   }
 
   ConnectorContext getContext() {

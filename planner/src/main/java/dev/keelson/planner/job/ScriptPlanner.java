@@ -6,6 +6,7 @@ import dev.keelson.planner.ScriptRequest;
 import dev.keelson.planner.SqlException;
 import dev.keelson.planner.analysis.ScriptAnalysis;
 import dev.keelson.planner.analysis.ScriptAnalyzer;
+import dev.keelson.planner.analysis.Table;
 import dev.keelson.planner.analysis.ViewFill;
 import dev.keelson.planner.catalog.Catalog;
 import dev.keelson.planner.scan.SplitListing;
@@ -25,6 +26,7 @@ import dev.keelson.spi.Connectors;
 import dev.keelson.spi.TableCapability;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** Compiles a script into a job. */
 public final class ScriptPlanner {
@@ -127,13 +129,8 @@ public final class ScriptPlanner {
           "A stream job cannot remove rows of table %s, alter it or maintain it; do that in a script whose tables are all bounded"
               .formatted(table.value()));
     }
-    for (SinkDefinition sink : writes.getSinks()) {
-      if (isStream && Connectors.hasCapability(sink.getTable(), TableCapability.HAS_CATALOG)) {
-        throw new KeelsonException(
-            ErrorCode.UNSUPPORTED,
-            "A stream job cannot yet change %s, which is in an external catalog"
-                .formatted(sink.getTable().getName()));
-      }
+    if (isStream) {
+      rejectExternalSinks(analysis);
     }
     writes.applyRequiredConditions();
     writes.applyPrimaryKeys(analysis.getScans());
@@ -164,5 +161,21 @@ public final class ScriptPlanner {
     return isStream
         ? new StreamJobPlanner(analysis, optimized, boundedViews).planJob(job)
         : new BatchJobPlanner(analysis, optimized).planJob(job);
+  }
+
+  /** Each commit adds a snapshot to such a table, and Keelson does not expire them. */
+  private static void rejectExternalSinks(ScriptAnalysis analysis) {
+    Stream.concat(
+            analysis.getWrites().getSinks().stream().map(SinkDefinition::getTable),
+            analysis.findDeadLetterTable().map(Table::getSinkDefinition).stream())
+        .filter(table -> Connectors.hasCapability(table, TableCapability.HAS_CATALOG))
+        .findFirst()
+        .ifPresent(
+            table -> {
+              throw new KeelsonException(
+                  ErrorCode.UNSUPPORTED,
+                  "A stream job cannot change %s, which is in an external catalog; use a batch job"
+                      .formatted(table.getName()));
+            });
   }
 }

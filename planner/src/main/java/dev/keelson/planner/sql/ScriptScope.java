@@ -59,7 +59,7 @@ public final class ScriptScope implements Environment {
   private final PlanningRules rules;
   private final boolean usesFirstReleaseLayout;
   private Function<TableName, Optional<Relation>> catalogResolver = _ -> Optional.empty();
-  private Predicate<String> isExternalCatalog = _ -> false;
+  private Predicate<String> isClusterSchema = _ -> false;
 
   /** As the catalog spells it. It ends with a dot if only another catalog is in use. */
   private String schemaName = "";
@@ -125,17 +125,21 @@ public final class ScriptScope implements Environment {
         .filter(name -> !name.isEmpty() && !name.equals(getCatalogName() + "."));
   }
 
+  /**
+   * The catalog need not exist, so that no name of a dropped one selects a table of the cluster.
+   */
   @Override
   public String getCatalogName() {
-    String name = TableName.parseCatalogName(schemaName);
-    return isExternalCatalog.test(name) ? name : TableName.CATALOG_NAME;
+    return schemaName.contains(".") && !isClusterSchema.test(schemaName)
+        ? TableName.parseCatalogName(schemaName)
+        : TableName.CATALOG_NAME;
   }
 
   /** {@code resolver} gets the results of {@link #qualifyName}. */
   public void setCatalogResolver(
-      Function<TableName, Optional<Relation>> resolver, Predicate<String> isCatalogName) {
+      Function<TableName, Optional<Relation>> resolver, Predicate<String> clusterSchemaTest) {
     catalogResolver = resolver;
-    isExternalCatalog = isCatalogName;
+    isClusterSchema = clusterSchemaTest;
   }
 
   public SqlDialect getDialect() {

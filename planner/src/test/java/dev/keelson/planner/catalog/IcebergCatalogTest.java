@@ -9,10 +9,12 @@ import com.google.common.collect.Lists;
 import dev.keelson.planner.LocalJobRunner;
 import dev.keelson.planner.write.LocalTables;
 import dev.keelson.protocol.client.UserIdentity;
+import dev.keelson.testservices.HttpProxy;
 import dev.keelson.testservices.IcebergCatalogServer;
 import dev.keelson.testservices.PyIceberg;
 import dev.keelson.testservices.SparkSql;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -126,6 +128,44 @@ class IcebergCatalogTest {
         .contains("CREATE", first.getFirst());
     assertThatThrownBy(() -> runLine(query + "VERSION AS OF 12345"))
         .hasMessageContaining("has no version 12345");
+  }
+
+  /** Spark cannot declare defaults or UUIDs, so the test sends the request itself. */
+  @Test
+  void writesDefaultsAndRefusesUuids() throws IOException {
+    try (HttpProxy client = new HttpProxy(server.getUri())) {
+      ImmutableMap.of(
+              "n",
+              "'int', 'write-default': 7",
+              "s",
+              "'string', 'write-default': 'a\\u0027b'",
+              "z",
+              "'timestamptz', 'write-default': '2027-01-01T00:00:00+00:00'",
+              "u",
+              "'uuid'")
+          .forEach(
+              (name, type) ->
+                  assertThat(
+                          client
+                              .forwardRequest(
+                                  new HttpProxy.Request(
+                                      "POST",
+                                      URI.create("/v1/namespaces/%s/tables".formatted(schemaName)),
+                                      Map.of(),
+                                      "{'name': '%s', 'properties': {'format-version': '3'}, 'schema': {'type': 'struct', 'fields': [{'id': 1, 'name': 'id', 'required': false, 'type': 'int'}, {'id': 2, 'name': 'v', 'required': false, 'type': %s}]}}"
+                                          .formatted(name, type)
+                                          .replace('\'', '"')))
+                              .status())
+                      .isEqualTo(200));
+    }
+
+    runLine(
+        "USE lake.$s; INSERT INTO n (id) VALUES (1); INSERT INTO s (id) VALUES (1); INSERT INTO z (id) VALUES (1)");
+
+    assertThat(runLine("spark: SELECT n.v, s.v, z.v FROM lake.$s.n, lake.$s.s, lake.$s.z"))
+        .containsExactly("7,a'b,2027-01-01 00:00:00");
+    assertThatThrownBy(() -> runLine("INSERT INTO lake.$s.u (id) VALUES (1)"))
+        .hasMessageContaining("type uuid of v");
   }
 
   @Test

@@ -8,6 +8,7 @@ import dev.keelson.api.client.JobState;
 import dev.keelson.api.client.SubmitJobRequest;
 import dev.keelson.cli.cluster.ClusterSettings;
 import dev.keelson.cli.node.MemorySize;
+import dev.keelson.spi.option.StreamOptions;
 import dev.keelson.systemtests.harness.ProcessCluster;
 import dev.keelson.systemtests.harness.ProxyNetwork;
 import dev.keelson.testservices.HttpProxy;
@@ -237,6 +238,30 @@ class IcebergClusterTest {
     assertThat(cluster.getRunner().runQuery("SHOW TABLES FROM lake.db"))
         .contains(List.of("credits"))
         .doesNotContain(List.of("ratios"));
+  }
+
+  @Test
+  void joinsSnapshotInStreamJobButNotInMaterializedView() throws Exception {
+    runJob(
+        "CREATE TABLE lake.db.rates AS SELECT 1 AS id, 5 AS rate; CREATE TABLE s.fees (id INT PRIMARY KEY, fee BIGINT); CREATE TABLE s.trips WITH ('source.monitor-interval' = '1 s') AS SELECT 1 AS id");
+    String query =
+        "SELECT id, SUM(rate) AS fee FROM s.trips JOIN lake.db.rates USING (id) GROUP BY id";
+    String jobId =
+        cluster
+            .getClient()
+            .submitJob(
+                SubmitJobRequest.forScript(
+                    "SET '%s' = 'lake.db.rates'; INSERT INTO s.fees %s"
+                        .formatted(StreamOptions.SNAPSHOT_TABLES.key(), query)));
+
+    waitUntil(
+        "the joined row is visible",
+        () -> cluster.getRunner().runQuery("TABLE s.fees").equals(List.of(List.of("1", "5"))));
+
+    cluster.getClient().stopJob(jobId);
+    assertThat(cluster.getClient().waitForJob(jobId, _ -> {}).state()).isEqualTo(JobState.STOPPED);
+    assertThatThrownBy(() -> runJob("CREATE MATERIALIZED VIEW s.v AS " + query))
+        .hasMessageContaining("cannot follow the changes of table lake.db.rates");
   }
 
   @Test

@@ -13,6 +13,7 @@ import dev.keelson.connectors.table.format.LogWriter;
 import dev.keelson.connectors.table.format.ParquetTableFormat;
 import dev.keelson.connectors.table.format.PartitionValueCheck;
 import dev.keelson.connectors.table.format.RetentionPolicy;
+import dev.keelson.connectors.table.format.TableFile;
 import dev.keelson.connectors.table.format.TableHistory;
 import dev.keelson.connectors.table.format.TableLog;
 import dev.keelson.connectors.table.format.TableSnapshot;
@@ -42,6 +43,13 @@ public final class IcebergFormat extends ParquetTableFormat {
   /** A copy can have the rows of an earlier specification, so its writer derives the partition. */
   private static final PartitionValueCheck DERIVED_PARTITIONS =
       new PartitionValueCheck() {
+        /** Keelson compacts no file, because in format version 3 the rows would lose their ids. */
+        @Override
+        public Predicate<TableFile> createAmbiguityFilter(
+            dev.keelson.connectors.table.format.TableMetadata metadata) {
+          return _ -> true;
+        }
+
         @Override
         public boolean keepsValuesInCopy(List<FileSplit> originals) {
           return false;

@@ -5,6 +5,7 @@ import dev.keelson.connectors.table.format.TableLog;
 import dev.keelson.connectors.table.format.TableSnapshot;
 import java.util.Optional;
 import java.util.function.Supplier;
+import org.apache.iceberg.TableProperties;
 
 /** Loads the table's metadata anew for each version, because every commit replaces it. */
 final class IcebergLog implements TableLog {
@@ -74,10 +75,18 @@ final class IcebergLog implements TableLog {
     return format.loadTable().filter(snapshot::isStoredIn).isPresent();
   }
 
-  /** No reader can need a file that no snapshot has. */
+  /**
+   * No reader can need a file that no snapshot has, unless the table shares its files with another.
+   */
   @Override
   public boolean hasAllTombstones() {
-    return true;
+    return snapshot
+        .findTable()
+        .map(
+            table ->
+                table.propertyAsBoolean(
+                    TableProperties.GC_ENABLED, TableProperties.GC_ENABLED_DEFAULT))
+        .orElse(true);
   }
 
   /** A catalog orders all commits, so none can be overwritten. */

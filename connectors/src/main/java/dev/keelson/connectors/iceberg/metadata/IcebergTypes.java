@@ -108,7 +108,8 @@ record IcebergTypes(String tableName) {
     }
     return "CAST('%s' AS %s)"
         .formatted(
-            requireNonNull(formatValue(column.type(), type, value)).replace("'", "''"), type);
+            requireNonNull(formatValue(column.type(), type, value)).replace("'", "''"),
+            type.kind() == TypeKind.TIMESTAMP_TZ ? "TIMESTAMP WITH LOCAL TIME ZONE" : type);
   }
 
   static List<Types.NestedField> listChildren(Type type) {

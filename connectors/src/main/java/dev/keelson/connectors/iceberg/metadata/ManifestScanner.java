@@ -1,5 +1,6 @@
 package dev.keelson.connectors.iceberg.metadata;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import dev.keelson.columnar.Cancellation;
 import dev.keelson.columnar.MemoryReservation;
@@ -96,9 +97,13 @@ record ManifestScanner(
    */
   void forEachReferencedFile(List<Snapshot> snapshots, Consumer<ContentFile<?>> output) {
     try (FingerprintMap visitedManifests = new FingerprintMap(reservations.get(), 0)) {
-      for (Snapshot snapshot : snapshots) {
+      for (List<Snapshot> group : Lists.partition(snapshots, MAX_GROUP_FILE_COUNT)) {
         List<ManifestFile> manifests =
-            listManifests(snapshot, Expressions.alwaysTrue()).stream()
+            ParallelRequests.mapInParallel(
+                    group, snapshot -> listManifests(snapshot, Expressions.alwaysTrue()))
+                .stream()
+                .flatMap(List::stream)
+                .distinct()
                 .filter(
                     manifest ->
                         !visitedManifests.containsKey(FingerprintMap.hashText(manifest.path())))
