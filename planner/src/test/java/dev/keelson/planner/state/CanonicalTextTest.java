@@ -80,7 +80,8 @@ final class CanonicalTextTest {
     assertFieldNames(
         JoinNode.getDescriptor(),
         "type probe_key_columns build_key_columns nulls_match residual_condition output_columns"
-            + " is_build_shared has_paged_input referenced_key_fraction is_redundant");
+            + " is_build_shared has_paged_input referenced_key_fraction is_redundant"
+            + " has_range_key is_lookup");
   }
 
   private static void assertFieldNames(Descriptor type, String expectedNames) {
