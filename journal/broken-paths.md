@@ -31,3 +31,15 @@ A simulated reader knows at once that a path is broken. A real one needs 5 s, so
 `BrokenPathTest` checks the behavior on six real workers; it was not timed, and not run on separate machines.
 
 An exclusion used to end after 60 s, so a lasting fault cost its detection time again every minute. It now doubles when repeated.
+
+## Detailed rules
+
+A reader reports a fetch as blocked after 5 s without an answer. If it stays blocked for another 4 s while both workers are
+`ALIVE`, the leader looks for the fewest workers that explain all blocked fetches.
+
+| Blocked fetches | Action |
+|---|---|
+| One reader, from any number of sources | The reader is excluded and its tasks move. |
+| Several readers, from one source | The source is excluded, and workers that reach it copy its needed outputs. |
+| Half of the workers or more, from one source | The source is excluded and its outputs are recomputed. |
+| More than 1% of the workers (at least two) would be to blame | The leader assumes congestion. It moves each attempt only after 8 s, plus 30 ms per worker in the cluster. |

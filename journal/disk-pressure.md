@@ -48,3 +48,17 @@ them took 123 s, against 72 s in a later build that also has other changes.
 
 Free space only has to cover what tasks write until the leader reacts, so the threshold is now 2 GiB per slot, within 10% to 40% of the
 disk. A worker evicts one stage at a time, the cheapest to recompute per byte first. The same job then peaked at 11 to 19 GB per worker, and copied no large stage.
+
+## Detailed rules
+
+Workers report their free space. A job's outputs are *live* while an unfinished task or a stage that is not yet planned reads
+them. The others are kept only to shorten a recovery, and are deleted when space is short. The shares below refer to a worker's
+free space plus its outputs, so other programs' files do not count.
+
+| Condition | Action |
+|---|---|
+| A worker has less than 2 GiB per slot free, but at least 10% and at most 40% of its space | The leader deletes that worker's cached broadcasts that are not live, and then its outputs that are not live until it has that space, first those of the stage that is cheapest to recompute per byte. The job's next lineage checkpoint may then cost half of the recomputation that it saves, instead of a tenth. |
+| A worker has less than 5% free | Tasks that write shuffle data go to other workers, while any has space. |
+| A write fails | The worker is excluded until it has deleted outputs or the exclusion ends. If no more workers can be excluded, all workers delete their outputs that are not live. |
+| A task has failed four times, and later stages hold outputs | Those outputs are deleted too, once per stage, so that a recovery needs no more space than the first run did. |
+| A task has failed four times, and nothing is left to delete | The job fails with `LOCAL_DISK_FAILURE`. The error states the size of its live outputs, the estimated size of those that it has yet to write, and the free space. It first retries for up to 10 minutes while a job with more outputs, or one of its own earlier tasks, is still running. |

@@ -97,3 +97,19 @@ That is unchanged, and a path that breaks during a probe's transfer still counts
 ## Not built
 
 A single slow path, or a slow path to storage or a sink, excludes nobody. A stream task that is short of CPU on a worker under 2.5 times slower stays there. A new leader has to detect a slow worker again.
+
+## Detailed rules
+
+A worker whose CPU, disk or network is much slower than that of its peers is `EXCLUDED`, within the same limit. The cluster's timeline and the
+jobs' wait causes name the resource. Late work only triggers a *probe*, in which that worker and three random others do the same fixed work at the same time.
+A probe discounts the worker's own tasks, and the shuffle traffic that it has beyond that of the others, so a hot key excludes nobody, and an overload slows the other three too.
+
+| Step | Condition |
+|---|---|
+| A probe starts | The worker's tasks, or fetches to and from it, are late by 1 s in all and by 1.8 times the median. Each false alarm raises that threshold. Or its stream job misses its interval by 1 s, or its commit takes 3 s; such probes are 4 to 16 s apart. |
+| The worker is excluded | Its CPU is 2.5 times slower than that of the others. Or its disk is 5 times slower and under 20 MB/s, or its connections are 5 times slower and under 15 MB/s. Four consecutive probes must agree, or two if it is twice that slow. |
+| The exclusion is deferred | The worker's own runnable threads, such as the JIT compilers of a new process, can explain the measured rates. It is then probed every 2 s, and excluded only if all probes of the next 10 s are slow. |
+| Its work moves | Queued tasks move, and running ones get a backup. Needed outputs are copied, or recomputed if that is three times as fast. Stream tasks wait at most 1 s for a checkpoint, and publishers move at once. |
+| It is readmitted | Two consecutive probes are 1.5 times above those limits. The first is after 5 s, which doubles with each further exclusion up to 5 minutes. |
+
+A single slow path between two healthy workers excludes neither. Its reader gets a [backup](../docs/scheduling.md#sharing). A new leader detects slow workers anew.

@@ -99,3 +99,20 @@ A `RAND` output whose worker goes silent during its upload still waits for `LOST
 
 The commit "Remove the replica mode of lineage checkpoints" deletes it, on the figures above. It won at most 0.8 s for the loss of one worker,
 and lost 38 s for a loss across racks. `stage-latency.md` has the cost of earlier checkpoints on separate machines.
+
+## Detailed rules
+
+The cost of a copy follows the measured upload rate of a worker, counted as at most 30 MB/s. A checkpoint pauses when a
+measurement shows that it is too expensive or would outlast the job, and while a recovery scans the job's input again, unless [workers are often lost](../docs/scheduling.md#reclaimed-workers).
+
+The copies go to the cluster's durable storage, in objects of up to 64 MiB per worker and stage. Setting
+`batch.lineage-checkpoint.mode` to `off` turns them off.
+
+Unless the mode is `off`, a job of that length also logs the files that each finished stage has staged for its sinks. A new
+leader therefore does not need the workers that wrote them. A drain logs the files of its worker's tasks in every mode.
+
+A stage that calls `RAND`, `UUID` or user code is readable only once the log has a digest of each task's rows. Each output is
+checkpointed as soon as it is finished, unless the mode is `off`. An output without a copy on a suspect worker gets a backup
+attempt, which replaces it if the digests are equal. They usually are for `RAND` and `UUID`, which each task draws from a seed of its own. Otherwise the job waits until the worker is back or `LOST`, and in the
+second case the stage and its descendants start again in a new generation. If the stage feeds a `WITH RECURSIVE`, whose
+number of iterations depends on its rows, the whole job is planned and run again instead.

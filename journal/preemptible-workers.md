@@ -94,3 +94,18 @@ and that each new worker compiles its code on the cores that the job uses.
 
 The leader kept an entry and an index for each worker of its epoch, and scanned them three times per tick. The registry now removes a worker a minute after its loss and reuses its index, and the log keeps 1,000 lost workers.
 `ChurnBenchmark` without arguments alternates a new leader with one that has seen 100,000 workers. Once compiled, they need 36 to 100 ms and 38 to 115 ms per job, with medians of 54 and 73 ms, on a loaded host.
+
+## Detailed rules
+
+[SIGTERM](../docs/operations.md#workers) drains a worker. Its queued tasks move at once, and a running task that would miss the deadline gets a backup. Other workers copy its outputs, 256 MiB at a
+time: first the [live](../docs/scheduling.md#disk-space) ones, by the task time that a byte saves, then those that only a recovery would read, and last those that storage has. If no other worker is left, it uploads its live outputs to storage.
+
+For workers that end without a drain, the leader measures the loss rate. It needs two separate losses of single workers, or three bursts of losses. Pauses that end do not count. Then:
+
+| Change | Condition |
+|---|---|
+| Each output of a stage is uploaded when its task finishes, also during a recovery. | The copy costs under e^n - 1 times the stage's lineage, where n is the number of losses expected during one recovery. |
+| A task starts while some of its inputs are being recovered, and keeps what it has fetched. | n is at least 0.25. |
+| The [limits on crashes](../docs/scheduling.md#limits-on-retries) of a task, and for running it alone, rise by two. | The job has seen three crashes that no task caused, and again each time that number doubles, up to 15 crashes of a task. |
+
+A new leader measures the rate anew. If a task reaches its limit, and three other workers have crashed in the last 15 s, its job starts no task for up to 15 s. It fails only if no further crashes have raised the limit by then.

@@ -60,3 +60,19 @@ dispatcher's sort of the ready jobs for each assignment.
 Recomputation is serial across stages, and a lost task is rerun whole. Losing one worker of 600 at 75% reruns 0.14% of the
 task time but adds 8 s, because each of five stages reruns three tasks while 597 workers idle. Splitting a rerun across
 workers would remove most of that.
+
+## Detailed rules of sharing and placement
+
+[Resource groups](../docs/configuration.md#resource-groups) share slots by their percentages, and the jobs of a group in proportion to `job.weight`; workers [suspend long tasks](../docs/workers.md#tasks) to enforce it. While another job has tasks waiting, reruns and backup attempts together use
+at most a quarter of the slots. That limit also applies to a job's reruns while another job waits for a smaller number of its own. The log lists the finished tasks after each eighth of a stage, in jobs of over 3 s. A new leader estimates which later tasks are reruns from the gaps among the finished ones.
+A task that has run for 3 s and four times its stage's mean, adjusted for its input size,
+gets one backup attempt. While slots are idle, 1 s and 1.5 times the mean suffice, for up to half of those slots. That does not apply while over 2% of the workers, and over two, wait for remote storage in that stage, because backups would slow the storage further. In a job of under 0.2 CPU-seconds, a task gets it 200 ms after its assignment.
+
+Of a job's runnable stages, the one with the longest sequence of stages after it goes first, and the others fill the slots that its last tasks leave idle. A stage that only writes a sink goes ahead of both.
+While [workers are often lost](../docs/scheduling.md#reclaimed-workers), the cheapest stage goes first instead.
+
+| Condition | Action |
+|---|---|
+| A shuffle's requests cost more than sending its bytes twice | Its readers fetch it through [proxies](../docs/workers.md#the-shuffle). Reruns of fewer than half of the tasks fetch directly, and so do the last tasks of a stage whose sources have changed. |
+| A further worker would cost a stage more in requests than it saves | The stage runs on only the fastest workers, but on at least 16. This does not apply to a stage that reads a table or a stored view. |
+| A stage takes under 0.75 s per slot and has 16 or more sources, or takes under 4 s and has 32 or more tasks per slot | All tasks are assigned at once, in consecutive ranges and by the workers' speeds, so that they share their reads. |

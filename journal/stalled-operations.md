@@ -74,3 +74,19 @@ A test on real clusters found no wrong total through storage outages, lost worke
 - The threads that scan monitored directories, compact Delta tables and collect garbage are not monitored. Their hang shows as lag or as growing storage.
 - A worker whose thread never returns stays excluded until an operator restarts it. It could drain and exit where a supervisor restarts it.
 - A path to a sink that is silent for one worker only still takes the client's timeout.
+
+## Detailed rules
+
+A heartbeat does not prove that a node's work advances, so each node also monitors the operations that the cluster waits for. An operation makes progress while one of its threads runs,
+waits for a server, or waits for another monitored operation. A long PostgreSQL statement, a lock wait, a slow operator and a sink that is down therefore cause no replacement.
+After 8 s without progress, the node logs the stacks of the operation's threads, and the operation is replaced.
+
+| Operation | Replacement |
+|---|---|
+| A publisher's verification, publication, probe or cleanup | Another worker repeats it with a higher fencing token. The job's log names the stall. |
+| A stream task's restore, input or snapshot, or a write, upload or merge of its state | The job restarts from its last checkpoint on other workers. |
+| A copy of an input table | The submission copies its tables again, on the next worker. |
+| The leader's event loops, a job's step on the leader, planning, or the read of a result | The leader resigns, and its successor repeats the work in a later epoch. Clients repeat their requests there. |
+
+A thread in an endless loop counts as running. The leader does not resign for a thread that is blocked in a file system, because a script can name one that hangs on every master.
+Batch tasks have [backup attempts](../docs/scheduling.md#sharing) and [a timeout of their own](../docs/workers.md#tasks).

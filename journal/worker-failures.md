@@ -34,3 +34,31 @@ load average over 1,400. Its logs were lost. With the cluster on one core beside
 failed after exactly 3 crashes each time, and the healthy job either finished or was still recomputing after 45 s. That
 suggests starvation and does not prove it. Reading the code did show a possible livelock: a worker gave up a handshake
 after 3 s however slow the master was. That timeout now doubles, up to 12 s.
+
+## Detailed rules of timeouts, recovery and retries
+
+The leader does not count its own pauses. If the heartbeats of six workers are late at different times within 30 s, it assumes overload. Silences that start together or end together count as one.
+The suspect timeout is then twice the longest such silence, up to half the lost timeout, until 60 s after the overload. The timeouts between workers and for [broken paths](../docs/scheduling.md#broken-paths) grow with it.
+If workers have gone silent in four separate 2 s periods within 30 s and stay silent, a third of the suspect timeout applies, but at least 1 s. Each worker that answers after such a silence cancels one of those periods.
+A worker counts as silent if its event loop or a network thread for commands or streams has not run for 6 s, or if one event or a write to its disk has taken 20 s. The leader logs the cause, and the worker logs it with the stacks of its threads.
+A worker that fails three tasks which then succeed elsewhere, that alone cannot reach a service, or whose disk fails,
+gets no tasks for 60 s. A repeated exclusion doubles, up to 8 minutes. At most 10 workers or 10% are excluded, whichever is
+more, and never more than half. New stream tasks and publishers avoid an excluded worker if the others have room.
+
+An output on a suspect or lost worker is recomputed only if an unfinished task or a stage that is not yet planned has to read it.
+
+| Situation | Action |
+|---|---|
+| The worker is `LOST`, or several `SUSPECT` workers hold outputs of a finished stage | One rerun per slot goes ahead of the job's queued tasks. Those then use the slots that the recovery leaves idle. |
+| Only one worker is `SUSPECT`, or the stage is still running | The rerun waits for an idle slot, because the worker may return first. |
+| Tasks wait for lost maps of a shuffle, of which at least half are available | Their partitions get [owners](../docs/sub-partitions.md#owners), which fetch the surviving maps meanwhile. All levels of a recovery do so at once. |
+| The output is part of a broadcast that most of its readers' workers have cached | It is not recomputed for those readers, which run on these workers. |
+
+| Cause | The job fails after |
+|---|---|
+| Workers that crash or become `LOST` | 3 with the same task assigned, or [more](../docs/scheduling.md#reclaimed-workers) while workers are often lost; an exit after SIGTERM does not count. After two attempts on crashed or suspect workers, the task runs alone on its worker, and waits while that worker is suspect. That attempt avoids the workers that crashed with the task, if another can run it, and gets no backup as a straggler. If the others stay busy for 30 s, it returns to such a worker. A crash there doubles that wait, up to 8 minutes, and counts only once three different workers have crashed with the task. Until then, after two such crashes, the task runs in a free slot of a busy worker. |
+| Crashes that lose outputs which a rerun does not reproduce | 10 restarts of such stages, or one per eight workers if that is more. The count starts again at a crash in a later stage than all earlier ones. |
+| Unreachable storage, Kafka or PostgreSQL; expired S3 credentials | `batch.outage-timeout` (6 hours) of retries of one task, on all workers in turn and at most 30 s apart. One attempt counts for at most a minute. |
+
+The counts of errors and crashes are logged, so a failover keeps them, as does the restart of a stage. A new leader waits 35 s for the worker on which a task ran alone, and then counts a crash, unless that worker has returned from an orderly stop.
+Such a crash fails the job only as the task's fourth. The workers that were suspect with its earlier attempts count too, unless they register.
