@@ -89,3 +89,17 @@ It also explained only half of the process's CPU time. The other half was in pla
 
 Together these took the leader from 7.1 to 3.1 ms per query on a loaded machine; they were not timed separately. On 4 idle cores, three alternating runs gave 463, 393 and 431 queries/s, against 195, 166 and 249 at 6661d097.
 The remaining profile is flat: 36% planning, 22% REST handlers, 8% collection. Each worker adds 1 ms, and each follower 0.3 ms. A cache of plans would not help that load, whose queries all differ in a literal.
+
+## Threads, and the size of the history
+
+Every master holds the record of each job in the history. A record's size counts its parsed columns four times. A finished job that cannot be resumed keeps the columns of its sinks only in encrypted form.
+
+| Finished jobs | Beyond 1/32 of the leader's heap | Beyond 1/12 |
+|---|---|---|
+| Queries | The oldest expire at once, unless a client is reading their results. | |
+| Resumable stream jobs | They stay, up to `jobs.max-history`. | A stream job that resumes none gets status 429, until `keelson job delete` has removed some. |
+| All others | The oldest expire two minutes after their end. | A job that writes a table gets status 429. |
+
+One event loop calls the failure detector and the batch scheduler, and another the stream and commit coordinators. Neither blocks once the leader has
+read the inherited jobs, whose plans every follower keeps prefetched. I/O threads parse frames and answer heartbeats. Planning, appends and storage calls block a thread
+per job; the end of the epoch interrupts them.

@@ -40,3 +40,20 @@ clusters that repeated the test's scripts at the same time reproduced it.
 
 The guess was wrong, although the gap that it closes is real. The supervising thread was late: it probed the connection and
 built its error while the planner filled the last quarter of the heap. The last two changes were not measured apart.
+
+## Detailed rules
+
+| Resource | Limit |
+|---|---|
+| Time | `planning.max-cpu-millis` of CPU time, and `planning.timeout-millis` in all |
+| Heap | The old generation is over three quarters of the heap, and this planner may hold over an eighth. Above seven eighths, all that it has allocated counts. |
+| Size of a stage, a task or a stream plan | 16 MiB. Above 1 MiB, the copies for all workers must also fit in a sixteenth of the master's `--memory`. |
+
+Planning ends about a second after its client closes the connection (on Linux). At most two planners that have used 2 s of CPU
+time run at once. Further ones are stopped and start again in turn, and a small script waits for none of them. Once the other planners have together allocated a quarter of the
+heap, the larger ones among them are likewise limited to four.
+
+A planner ends when it sees its thread's interrupt, so code that a script can make run long must call
+`Cancellation.checkInterrupt()`, or limit its input before it calls a library that does not. That call also pauses a planner that has
+allocated 1/32 of the heap since the last check of the heap. As a last defense, the log records
+a submission that takes a quarter of the heap, and later leaders refuse a retry with the same request id.

@@ -201,3 +201,48 @@ Four JVMs shared four cores, and two of them had a delayed `fsync`.
 | No leader after the first fault | A follower knew the leader but had no entry yet, and Ratis ignores the votes of empty logs | [L21](bugs/masters/L21-empty-log-has-no-vote.md) |
 | A member refused its log | After a second election, the log had a closed segment, which a snapshot purged. The test deleted that snapshot. | One test takes no snapshot, and another expects that refusal |
 | An append fails, or a joining member stops | The overloaded JVM stalled for about an election timeout; one collection took 1.1 s | [L20](bugs/masters/L20-joining-master-stops.md) for the joining member. An append still fails when its leader resigns. |
+
+## Detailed rules of elections and snapshots
+
+A node has one port for all connections from other nodes (`dev.keelson.protocol.transport`). Both sides prove the node
+token with an HMAC over two nonces, and compare their protocol versions and the cluster id. Without TLS, later frames are
+neither encrypted nor authenticated. With TLS, both sides also need a certificate from the cluster's authority; host
+names are not checked between nodes. A follower that forwards an HTTP request accepts the leader's certificate if it has the leader's address, or a name
+that the follower's own certificate has.
+
+The epoch is the leader's Raft term. A record takes effect only in an entry of its own epoch, and the applied records of
+an epoch are a prefix of those that its leader appended. A leader whose append fails, or whose event loop throws, resigns.
+It confirms its leadership with a quorum before it answers an API request, except for the status and result of a [finished query](../docs/short-queries.md), which cannot change.
+
+| Fault | Detection |
+|---|---|
+| The leader's process ends | Its connections close and its port refuses; the follower with the most recent log campaigns at once. |
+| The leader is silent | After 1.3 s, if a majority reports silence too. Ratis's own timeout of 0.9 to 1.3 s, with a pre-vote, is the fallback. |
+| The followers' disks stall | Decisions wait, and no election starts, for up to 10 s. |
+| The leader's disk is slow | Each master syncs a small file once a second. The leader resigns once that has taken 200 ms, and five times as long as on a majority of the masters, for 5 s. |
+| The leader's disk hangs | It resigns after an append of 15 s, and does not campaign for 5 s. |
+| A thread of the leader [stalls](../docs/scheduling.md#stalled-operations) | It resigns after 8 s, and does not campaign for 5 s. |
+| Workers reach a follower, and none reaches the leader | It resigns after 15 s, and does not campaign for 5 s. |
+| A follower can read the storage, and the leader cannot | Each master reads the storage's id once a second. The leader resigns after 10 to 15 s, and does not campaign for 5 s. |
+| The leader loses its quorum | It resigns after 1.3 s and closes its workers' connections. |
+
+A candidate waits 0.9 to 1.3 s for the votes, each of which takes a round trip and one `fsync`. The upper bound doubles with each further term without a leader, up to 10.4 s.
+A master that is being added votes, also with an empty log, but does not campaign until its log names it as a member.
+
+**The vote gate.** A started master asks all others for their term and last entry, and refuses everything else until they
+have answered. Afterwards it accepts appends only from the highest reported term on, and votes, also for itself, only in
+later terms and for logs at least as recent as every reported one. A master is *caught up*, and answers `/ready`, once it has applied
+the most recent reported entry and an entry of the current term.
+
+In a group of five, the gate opens without one master's report if the other three are caught up and one of them leads the
+highest reported term. The masters can therefore restart in turn while one is dead. For that rule to be safe, a candidate in
+such a group asks for each vote twice, and counts only votes given after two other masters have stored its term.
+
+A disk counts as rolled back until its master is ready again. `VoteGateModelTest` explores every state of a model with one
+rollback, for three members over three terms and for five members over two terms, and finds a violation when a rule for
+votes, appends or missing reports is removed. In a group of five, every acknowledged entry is on three disks, and two masters
+that restart together wait for all reports, so two rollbacks at once should lose nothing either. The model does not cover that
+case, nor a rollback during a replacement.
+
+A master takes a snapshot after `log.snapshot-interval-entries` entries or 64 MiB, keeps two, and deletes the log before the
+latest. A master that cannot write a snapshot stops, and one whose log lacks its snapshot does not start.

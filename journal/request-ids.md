@@ -44,3 +44,32 @@ Three further cases came from reading the code:
 
 `RequestSimulationTest` fails for all 30 seeds without the logged refusal, and also without the archive lookup. `RequestStoreTest` replaces `ExpiredRequestsTest`,
 which asserted the expiry. The batch jobs of `GarbageCollectorTest` now have a sink, because a query no longer evicts other jobs.
+
+## Detailed rules
+
+| The id | Response to an attempt |
+|---|---|
+| Was answered with the unfinished job of its [load key](../docs/loading.md#load-keys) | As for that job's own id |
+
+The *generation* is the number of refusals in the log. A client sends the last one that it saw, or 0, in the `Keelson-Generation`
+header. An attempt without the header gets status 412 if its id was ever refused, so such a client retries a refusal under a new id. If it closes its connection or the leader stops during the planning, or if it gets status 504, nothing is refused, and it can repeat the id. A logged refusal counts even if its response is lost. If an attempt got no response, and the next is refused by a response without the header,
+the outcome is unknown. The masters keep the last 10,000 refusals; an attempt whose generation is older than all of them gets status 412 whatever its id is.
+For attempts without the header they keep the ids of older refusals in a Bloom filter, so 2% of new ids get that status after a million refusals.
+
+When a job with sinks leaves the history, its id moves to the [archive](../docs/masters.md#the-archive-of-request-ids) in the storage.
+A Bloom filter, which grows from 1 to 15 MiB, lets a new id skip the lookup there: 0.3% of new ids need it after three million such jobs, 1% after ten million, and 36% after 26 million.
+If the lookup fails, the outcome is unknown. The ids of the last 100,000 expired queries stay in memory only.
+
+## The archive's format
+
+`STORAGE/clusters/CLUSTER_ID/` keeps an `ExpiredRequest` of about 70 bytes per id forever: the id, and its job's id, outcome and user. These are not encrypted.
+
+| Path | Content |
+|---|---|
+| `request-packs/LEVEL/UUID.pack` | Many ids, sorted by their UTF-8 bytes: blocks of 512 length-delimited records, a `RequestPackIndex` with each block's first id, position and CRC32C, and the length and CRC32C of that index as big-endian 32-bit integers |
+| `request-packs/LEVEL/level` | An empty marker, which precedes the level's first pack |
+| `requests/XX/REST`, the SHA-256 of the id | One record: a [load key](../docs/loading.md#load-keys), or an id that an earlier release has archived without a pack. It is never deleted. |
+
+The leader writes new ids as a pack of level 0, and merges eight packs of a level into one of the next, so a million ids take at most about 50 packs.
+A pack is immutable, and is deleted only after the merged pack is durable. A lookup lists and searches the levels in ascending order, so it cannot miss an id that a merge moves.
+A crash or a deposed leader can only leave duplicates. The log names no pack, so an older log can use a newer archive.

@@ -43,3 +43,27 @@ a JAR: from the 21st round on, the storage held 4.4 to 4.9 MB. The JARs rose to 
 
 The soak under faults found what that run could not: with epochs of about 30 s, no job left the history in 30 minutes (3,801 jobs,
 limit 1,000), because each leader restarted the two-minute schedule. The schedule now counts from the logged time.
+
+## Detailed rules of the storage
+
+The first leader logs a random id and writes it to `STORAGE/clusters/CLUSTER_ID/storage-id`. No node uses the storage before it has read that id
+there. An outage postpones the check, and delays neither elections nor registrations. A file system is checked before each access, so a mount that
+disappears later counts as an outage.
+
+Messages above 512 KiB after compression (32 KiB for a batch commit) go to `STORAGE/log/JOB_ID/` and are logged with their checksum. Plans,
+plan steps and the options of sinks are encrypted in either place.
+
+| Record | Garbage |
+|---|---|
+| A job is finished | Its directory `STORAGE/jobs/JOB_ID/` except its result, or its last checkpoint and the table copies and file lists that a resumed job reads, and its uncommitted files in the sinks. A stream job with unpublished checkpoints keeps its directory. |
+
+A directory is swept at once, 3 s later and two minutes after that, which also removes the late writes of cancelled
+attempts. The times count from the log record, so a failover does not restart them. The sweeps repeat when a worker that still ran the job registers again, and once more when the job leaves the
+history.
+
+Every five minutes the leader lists `STORAGE/jobs/` and `STORAGE/log/`, and logs the ids that belong to no job as garbage, such
+as those of failed submissions. A succeeded query that refers to no file in storage is not swept at all, and this scan covers it too. A job id ends with a checksum over the cluster id, so the scan skips other clusters' files.
+
+Files are compared by their keys below the storage root, and nothing outside that root is deleted. Before it deletes, the leader writes its log's position to
+`STORAGE/clusters/CLUSTER_ID/log-positions/`, at most twice a second. A leader whose log lacks a position there, as after a restore, deletes nothing and says so in its log and in each
+job's events, until the newer log returns or an operator deletes that directory. A master that starts with a copy of another master's log needs the storage, and adds a position that no log has.
