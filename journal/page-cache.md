@@ -53,3 +53,11 @@ All were equal, and a vacuumed version failed with a clear error. It did not cov
 3. Measure what the cache costs a repeated job whose input exceeds it, and whether a full cache lengthens the collector's pauses beside a stream job.
 4. Dictionaries are decoded again at each use, because their form depends on the declared type.
 5. The simulator's stages have no scans, so only `ScanQueueTest` and the tests on real processes cover the affinity.
+
+## Detailed rules
+
+A worker keeps the decompressed pages of Parquet and Delta files that it reads repeatedly. The cache uses only the spillable memory that no task has reserved, which is at most three eighths
+of the heap. It gives that memory up at once when a task needs it, so it never causes a spill.
+
+A column chunk is cached at its second use, and is dropped after 30 minutes without one. Data that is read once bypasses the cache. Each worker prefers the same consecutive share of every scan
+of a table, so the workers' caches add up.

@@ -50,3 +50,26 @@ has unrelated changes, and the differences are within the noise of the loaded ma
 |---|---|---|
 | Adaptive; the first run is cold | 44.9, 23.2, 21.0, 21.4 | 40.7, 21.1, 20.6, 22.5 |
 | 2,000 | 92.7, 72.5 | 77.4, 78.5 |
+
+## Detailed rules of tasks
+
+A queued task fetches its input first, and takes a slot only when it has every map. A task that waits for a lost map
+therefore blocks nothing. Short tasks of one stage follow each other in a slot for about 30 ms and are reported together. Each keeps
+its own output and result, so it fails, moves and is recomputed alone.
+
+If a stage's tasks wait 40 ms or more for the first rows of a table, as on S3, each slot's next task starts ahead. It requests its first data and stops at its first batch.
+This needs 256 MiB of reservable memory per slot, and pauses while another job has tasks on the worker.
+
+A task that only has to complete its sinks' uploads yields its slot if they buffer at most a sixteenth of a slot's memory. Up to three
+tasks per slot wait for storage in this way.
+
+Resource groups share the time of a worker's slots by their percentages, and the jobs of a group in proportion to `job.weight`. When a job that has used less than its share has a task
+waiting, the worker suspends a task that has run for 100 ms, or for 5 ms if its job has under an eighth of that share, at its next batch. A suspended task keeps its state, spills if
+others need its memory, and continues within about 5 s. A call to a Java function cannot be suspended; the waiting task then runs
+beside it. Once 16 more tasks are suspended than the worker has slots, only jobs with a share of a quarter of a slot start further ones.
+
+| Event | What the worker does |
+|---|---|
+| A task makes no progress for `batch.task.timeout` (default 5 min) | Cancels it and reports `TASK_TIMEOUT` with its stack, file and rows. Time in which stalled tasks wait for a core counts only an eighth. |
+| A cancelled task does not return | After 1 s, interrupts it and ends loops in classes from `ADD JAR`. After 3 s, abandons the thread and frees the slot. |
+| A source is suspect, silent for 2 s more than the suspect timeout (at least 5 s) or refuses the connection | Reports the task as blocked, keeps what it has, and retries with backoff. It asks sources that have answered only rarely, unless they get new outputs. The leader decides. |

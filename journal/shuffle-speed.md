@@ -99,3 +99,36 @@ decoded columns (2.6), writing files (2.6) and reading the sorted columns back f
 one column of all partitions at a time, through one shared array, should save about 3 of them. It was not built.
 
 Pull is compared with push in [pull-against-push.md](pull-against-push.md).
+
+## The shuffle's files and transfers in detail
+
+| Path | Content | At a restart |
+|---|---|---|
+| `worker.properties` | Cluster id, worker id, incarnation, highest epoch. It is overwritten in place if the disk is full. If that fails too, the name of an empty file `epoch-N` holds the epoch until the next start. | Kept. Another cluster or worker id stops the start. |
+| `shuffle/*.shuffle` | The exchanges of one task | Registered again if its checksums pass |
+| `shuffle/*.pack` | Outputs of one stage that fit a write buffer (256 KiB to 2 MiB) | The same, for each output |
+
+Outputs are not synced, because a damaged one is recomputed. A restart verifies every footer, and blocks for one second;
+readers verify the rest.
+
+- **Blocks** hold [packed rows](../docs/architecture.md#data), describe their own layout and have a CRC32C.
+- **Indexes** locate each partition in an output file. They are stored in the file, in pages of 256 entries with a CRC32C, and cached.
+- **Threads.** Stream channels share the shuffle's port but have their own I/O threads, so a barrier never waits for a shuffle's disk access.
+- **Requests** are per pair of workers: one request carries the reads of all tasks that start to fetch together. An answer
+  lists its maps and row counts, so a reader proves that it has each map exactly once. Tasks of consecutive partitions share one read of
+  up to 8 MiB.
+- **Proxies.** For a small shuffle among n workers, a reader divides the sources into groups of about the square root of n and asks one
+  worker of each group. That proxy fetches a range of partitions once for all its readers. It is only a cache: a reader asks the sources for
+  whatever a proxy lacks, and does so too if the proxy is suspect, or silent for twice as long as a source may be.
+- **Transfers.** A worker reads from 32 sources at a time, in random order. A source that is silent for 1 s does not count. A serving
+  worker's frames shrink from 1 MiB to 16 KiB as 8 MiB of them wait for their sockets.
+- **Small outputs.** If a worker runs at least 8 tasks of a stage, an output with fewer than 64 rows per partition stores
+  ranges of partitions in one block. The worker merges them across its maps when it serves them.
+- **Large partitions.** Their owners divide them into [sub-partitions](../docs/sub-partitions.md), of which each task reads a range.
+- **Same host.** A worker that can open another worker's directory reads ranges of 8 KiB or more from the files.
+- **Broadcasts** are fetched once per worker, in up to 64 pieces of whole maps. With 24 or more workers and readers, each piece
+  follows its own tree, whose root alone asks the sources, so a worker sends about as many bytes as it receives. A worker whose
+  parent is down, suspect or silent for 5 s asks its grandparent, and then the sources. It skips that parent until it can connect to it again. Excluded workers do not relay. A worker keeps a broadcast for reruns until the stage
+  that wrote it is released or disk space is short, and keeps a large one on disk.
+- **Strings** are not compressed beyond their dictionaries.
+- **Recovery and copies** wait for a connection's other reads, and have at most 4 MiB in flight per serving worker.
