@@ -173,3 +173,69 @@ This one ran: commit f69c034, seed 9107, two rounds of 180 s, without TLS, on 20
 | Other | A paused master; a drain |
 
 It passed, over 667 acknowledged submissions, 31 stops and resumes, about 37,000 table reads, 288 rejected stale writes and epochs 2 to 10.
+
+## The clients and checks in detail
+
+It records what clients send, are told and can read in `history.jsonl`, and then compares that record with results that it
+computes itself. `HistoryCheckTest` runs it for two minutes with `--tiny-stores`, which makes half of the local stream tasks evict
+all their state from memory and merge its files in part. `--drain` needs the node token. `--damage-state` flips bits in stored state files, truncates or deletes them, and replaces workers.
+
+| Client | What it does |
+|---|---|
+| Batch | Submits, retries, abandons and cancels jobs that append to Delta, PostgreSQL and Kafka. The jobs vary in size, partition count and lineage checkpoints. Some join `RAND` with itself, probe a broadcast of pages, or split a hot window partition. Only a cluster of at least 24 workers relays their broadcasts and uses shuffle proxies. |
+| Stream | Stops or cancels each of five jobs, resumes it at another parallelism, and submits a second job for its sinks. One job writes rows that PostgreSQL and Delta reject. |
+| Sink repair | Adds a constraint to the PostgreSQL sink of a sixth job, which has no dead-letter table, or locks that sink. It repairs the sink only after the job has failed, stopped or been cancelled, and then resumes the job. |
+| Ledger | Appends to one unpartitioned Delta table and rewrites all its rows, also by `UPDATE` and `MERGE`, beside a stream job that appends to it. Each append has a load key, creates a view in the catalog, and may be submitted twice. An external writer, built on DuckDB and the Delta protocol alone, appends, rewrites and compacts. |
+| Resolution | Appends to PostgreSQL, Delta and Kafka in one job. After the commit decision it deletes a row that the job's foreign key needs, resolves the job, or both. Resolving needs the node token. |
+| Producer | Appends duplicate, malformed and late events, and aborts transactions. It keeps one partition's events in an open transaction for two to five times the jobs' idle timeout, while the other partitions advance. |
+| Reader | Reads every Delta version, PostgreSQL and Kafka without Keelson's connectors, and several Delta tables at once through Keelson. |
+| Stale writer | Commits to each kind of sink with an epoch or an attempt number below the sink's. |
+| Nemesis | Pauses, partitions and kills workers and leaders, deposes a leader during a commit, kills all masters, empties and rolls back disks, drains, reclaims and throttles workers, and kills Kafka and PostgreSQL. It pauses Kafka until a job names the worker whose commit is waiting, and then kills that worker, or pauses it until its replacement has published. |
+
+| Promise | Check |
+|---|---|
+| [P1](../docs/promises.md) | Each batch job's rows, with a floating-point sum, are bit for bit the expected ones in every table. |
+| P2 | A job's rows appear in one step, after its decision, and never if it was cancelled or refused. A query sees the same commits in all tables. An abandoned job is in exactly the tables that its status lists as published, and a failed one in none. An ended stream job's sinks stay unchanged, and agree unless its error names unpublished checkpoints. |
+| P3, updated rows | Every state is the result over a growing prefix of each partition: for aggregates, inner, full, anti and interval joins, `TUMBLE`, `HOP`, `SESSION`, top-N and `LAG`. Aborted Kafka transactions do not count. |
+| P3, final rows | Each window and joined row appears once. Each event is in its windows or in the dead-letter table, never in both. No event within the watermark delay is late. |
+| P3, rejected rows | A rejected row is in the dead-letter table exactly once per sink, and every other row is in the sink. Without a dead-letter table, the repaired sink gets every row exactly once. |
+| [Serializable commits](../docs/delta.md#concurrent-writers) | Each version of the ledger adds one append, applies one rewrite, or changes no row. No row or update is lost, and a write is visible exactly if it succeeded. A job fails with a conflict only if another writer removed files meanwhile. |
+| P5 | An acknowledged job exists for the rest of the run, and a request id has one job. |
+| P6 | No table's fencing token decreases, and no stale commit is applied. |
+| P7 | No job fails, except for those conflicts and rejections. `stop` and `cancel` end a job whose sink is blocked. No wait lasts five minutes, and every sink catches up. |
+| P10, P14 | The catalog lists the views of exactly the successful appends. An append that is submitted again under its load key is applied once. |
+| Drain | A drain survives failovers, and a `DRAINED` worker has no tasks. |
+| Delta cleanup | Compaction changes no rows. Live and recently removed files exist, and expired ones are deleted. The ledger has the default retention, and loses no file. |
+| Access | A local cluster refuses a wrong token and, with `--tls`, plain HTTP. Its logs contain no password or token. |
+
+This scenario has the same faults of masters and workers, and needs neither Kafka nor PostgreSQL. `StatementHistoryTest` runs it for 20 s. After the faults, the clients continue until each kind of script has succeeded.
+
+| Client | What it does | Check |
+|---|---|---|
+| Writer | Owns one schema of the catalog. Its scripts merge, update, delete, alter columns and properties, replace or exchange a table, replace a view, optimize, restore and vacuum. Each also appends to a second table, and some are cancelled. | No script fails. |
+| Reader | Repeats two queries of those tables and that view, beside the writer and after each of its scripts. | The results are those of a model after the successful scripts, and are linearizable: none is stale, partial or ahead (P2, P10). |
+
+`--scenario VIEWS` has the same faults and one such writer. All reads of the tables below use [Trino's protocol](../docs/clients.md), whose requests go to random masters and lose a quarter of their responses.
+Each table must be linearizable, and no statement may fail. `StatementHistoryTest` runs it for 20 s.
+
+| Table | Changes |
+|---|---|
+| A materialized view of the writer's view | During a `REFRESH` after each script |
+| The same, whose checkpoints [batch tasks](../docs/streaming.md#backfills) compute | During a plain or a `FULL` refresh after each script |
+| The same with a freshness | After the start of each script |
+| The totals of a stream job that follows a Delta table | Once for each `INSERT` through Trino's protocol (P16), while [edits](../docs/editing-streams.md) reorder the job's aggregates and change its parallelism |
+
+## The commands of the mutations
+
+```sh
+system-tests/mutations/check-mutation replay-offset /tmp/replay-offset
+system-tests/mutations/check-mutation conflict-detection /tmp/conflict-detection --no-faults
+system-tests/mutations/check-mutation open-transaction /tmp/open-transaction --no-faults
+system-tests/mutations/check-mutation partial-merge /tmp/partial-merge --no-faults --tiny-stores
+system-tests/mutations/check-mutation attempt-fence /tmp/attempt-fence \
+  --no-stale-writer --no-master-faults --worker-faults PAUSE_PUBLISHER   # only real publishers write
+system-tests/mutations/check-mutation vote-gate /tmp/vote-gate --master-faults EMPTY_MASTER_DISK,ROLL_BACK_MASTER_DISK
+system-tests/mutations/check-mutation epoch-check /tmp/epoch-check
+system-tests/mutations/check-mutation epoch-check /tmp/epoch-check-publishers --no-stale-writer \
+  --no-master-faults --worker-faults PAUSE_PUBLISHER_THROUGH_FAILOVER   # a real publisher of an earlier epoch
+```

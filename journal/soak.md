@@ -96,3 +96,16 @@ The run **failed** on one series, the storage's file count.
 
 The new files are in the archive of request ids (L33). Each writing job that leaves the history stores 70 bytes there, so that its id never creates a second job (P5).
 The shorter history of the fix for soak-1 brings that within the hour. The test is unchanged. Packing the entries into a bounded number of files would satisfy it, but changes a stored format. [L33](bugs/masters/L33-request-archive-grows.md) has that fix.
+
+## The load and the samples
+
+| Load | Verification |
+|---|---|
+| The nightly batch, which replaces the same tables with a retention of 0 | Each run's four tables equal DuckDB's. |
+| The billing stream, from Kafka to PostgreSQL | The event count never decreases, and the final totals equal the producer's. |
+| A stream with 200,000 keys of state, into Delta with a `log.retention` of 15 minutes | The final counts of keys and events |
+| Two small jobs per second | Each result |
+
+Between batch runs it writes to `samples.csv` the size and file count of each node's directory, of the cluster's storage and of
+the tables. One master and one worker are paused and partitioned but never killed, and for those it also samples the live heap,
+native memory, threads and descriptors.

@@ -8,5 +8,5 @@
 
 **Fix.** `PAUSE_PUBLISHER_THROUGH_FAILOVER` does. It is no default, so the seeded schedules are unchanged.
 
-**Test.** The last mutation command in `docs/history-check.md`, on three cores. With two workers for 180 s, three tokens of an earlier epoch followed later ones. With three workers, only an earlier
+**Test.** The last mutation command in `journal/history-check.md`, on three cores. With two workers for 180 s, three tokens of an earlier epoch followed later ones. With three workers, only an earlier
 attempt did, so a single run can still miss it. Without the mutation, 120 s with five such faults had no violation.
