@@ -192,3 +192,42 @@ A broadcast on string keys is weighed three times, after one run in which 2M suc
 - Ranking dense keys with the Vector API, which took 0.25 ns against 1.0 in isolation.
 - Waiting tasks helping to build a shared table.
 - Radix partitioning inside an operator. The planner's partitions already bound most tables.
+
+## The representations and methods in detail
+
+| Input of an aggregation | Method |
+|---|---|
+| A partial step | It emits its table at 48 MiB, or when its memory is refused. |
+| A partial step with over 0.9 groups per row, from 65,536 groups | The next 16 times as many rows pass through unaggregated. If no key repeated, the second attempt takes 262,144 groups. |
+| A partial step with over 0.65 groups per row, from 12 MiB | The next 16 times as many rows use tables that fit the CPU cache, which still combine the rows of hot keys. |
+| A partial step whose equal keys are close together | Tables that fit the CPU cache. Each of these choices carries over to the stage's next task on the worker. |
+| The output of an aggregation or a window that was divided by some of the keys | One small table, which is emitted after the buckets of that operator. |
+| Over 65,536 rows with many sparse groups, by a HyperLogLog sketch | The rows are packed into 256 hash buckets, and each bucket has a table of its own. |
+| Any other | One table |
+
+| Keys | Representation |
+|---|---|
+| Any | Each column takes the bits that its observed range needs. A string is its index in a dictionary. |
+| Dense: at most 8 to 16 possible keys per group | An array of group indexes |
+| Join keys with at most 128 possible keys per row, or 2,048 in a small range | A bitmap, in which a key's rank is its group |
+| Sparse, up to about 44 bits | Linear probing over 8-byte slots that hold the whole key and its group: one cache miss |
+| Wider | The same slots with a hash, then a comparison with the packed key: two cache misses |
+| Several grouping strings that are not dictionary-encoded | One concatenated string, so that a row costs one dictionary lookup |
+| Runs of equal keys | One lookup per run. `DISTINCT` values of a run are found without a table. |
+
+A join packs the fixed-width columns of each build row into the bytes that their ranges need, so they cost one more cache
+miss in total. Besides these bytes, building a table takes about 4 bytes per row with a bitmap, 32 to 48 with a hash table, and
+three times the length of its strings. The tasks of a worker share one table of a broadcast input, which they build together from a decoded copy if a task's share of the
+memory is at least 128 MiB. Otherwise one task builds it from the fetched bytes, without a second copy. Probe columns are not copied
+when every row matches once.
+
+A large broadcast input with unique keys, and at most 16 possible keys per row, is encoded only once, as *pages*. For each 32
+consecutive keys a page has a bitmap, and the rows in the bit widths that those 32 need; `PageFormat` has the layout. A worker
+concatenates the pages, notes where each block starts, and probes them in place. If it cannot reserve the memory, it decodes the rows
+and joins them with spilling.
+
+A join that drops unmatched probe rows first tests one 64-bit key against a bitmap of up to 4 million build rows, or for sparse keys a
+Bloom filter of up to 1 million. It skips this test while more than half of the rows pass it.
+
+Each exchange reports the value ranges of a sample of its rows. The planner computes a table's size from them with the formula
+that the join uses to reserve memory, `JoinTableSize`. If the table turns out too large, each task joins with spilling.

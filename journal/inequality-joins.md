@@ -63,3 +63,10 @@ On 3 masters and 3 workers, a full range join survived a killed worker, an `ASOF
 4. If a build row's bound fails, such as by a division that another conjunct guards, its table gets no index.
 5. The warning about rejected pairs arrives when a task ends. It should be part of a running task's progress.
 6. A key with a wildcard, `a.k = b.k OR b.k IS NULL`, and Trino's `contains` get no key. `ASOF JOIN` is refused in stream jobs.
+
+## Detailed rules
+
+If a join's keys repeat or it has none, and its condition bounds a value of one input by the other input, the join sorts the build rows of each key by that bound.
+A probe then takes logarithmic time per match, also among nested intervals. The index needs 72 bytes per build row, and a join with a key of 512 rows spills rather than omit it.
+A bound is a comparison, which may have an alternative on one input such as `OR valid_to IS NULL`; a limit on a difference such as `ABS(a.x - b.x)` or `TIMESTAMPDIFF`; or a prefix from `STARTS_WITH` or `LIKE`.
+Only one lower and one upper bound are used. When a task ends that has rejected over 200 pairs per row, the job's status gets a warning.

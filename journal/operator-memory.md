@@ -28,3 +28,26 @@ An operator may take three quarters of what its task has free, so each later one
 
 Two workers of 330 MB with two slots each, and one shuffle partition, finished these with the expected results: 10M groups,
 4M distinct strings, a full join of 8M by 8M rows, a right join with 4M build rows on one key, and `string_agg` of 5M rows.
+
+## Shares and spilling in detail
+
+An operator that is refused memory spills, and it can also be [made to spill for another](../docs/workers.md#memory).
+Three quarters of a worker's task memory can be granted to
+spillable data, and the rest is for single batches and values.
+
+| Owner | Share of the spillable memory |
+|---|---|
+| Stream tasks | Half, in equal parts |
+| A batch slot | At least half divided by the slot count, and at most an equal part of what the others leave |
+| Shared join tables | Two thirds of what stream tasks leave. A larger table is built by each task. |
+| One operator | Three quarters of what the task's other operators leave |
+
+| Operator | When it does not fit |
+|---|---|
+| Aggregation | Writes its buckets of rows. A table writes its states to 16 hash partitions and merges each, recursively. |
+| `DISTINCT` aggregate | Partitions by key and value, so one group's values may exceed memory. |
+| Join | Keeps buffered build batches on disk until it indexes them. If the table itself does not fit, partitions both inputs, recursively. For one huge key, or no key, it reads the probe rows once per block of build rows. |
+| Sort | Merges sorted runs. |
+| Window, top rank | Divides the rows by partition hash. A partition that still does not fit is sorted on disk and read through a cache. |
+
+A batch or a shuffle block has at most 2 MiB of strings, or one row.
