@@ -34,3 +34,13 @@ earlier, but other changes lie between the two.
 **A wrong guess.** The first limit was 32 MB, and every join made the estimate uncertain. On twelve one-core machines the invoice lines then took a further stage of 14 s, to turn 352 files
 of about 14 MB into 48. Most of that is the writing itself, but 5 GiB crossed the network once more, and the uploads no longer overlapped the window's hot key. The limit is now 16 MB, and a
 `LEFT JOIN` counts as keeping its rows. That change was not timed.
+
+## Detailed rules
+
+Each task of a sink writes its own file. If a stage after a shuffle has over 256 tasks and over two per slot, and their files may be smaller than 8 MB, the tasks store their rows instead.
+A further stage then writes files of up to about 128 MB. It has one task per slot if each still gets 250,000 rows.
+
+A task does not wait for a slow object store. Its files wait in the worker's memory, and then on its disk, in at most 2 GiB per slot and an eighth of the free space.
+Meanwhile its slot runs other tasks, and later stages read its rows. The job commits only when all files are stored.
+
+Partitioned tables and sorted writes have their own [division into files](../docs/delta.md). A job that only scans and filters writes one file per scan task, because it must not need local disk space for its output.

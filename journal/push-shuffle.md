@@ -205,3 +205,38 @@ The gain of each of these changes by itself was not measured on separate machine
 6. A shuffle that gets owners only when its reader is planned is transferred before any of its tasks start, for 6 to 10 s before the legs. On a network that is slower than the cores, fetch it in several waves of partitions.
 7. Scatter threads run outside the slots, so resource groups do not account for them. Only recovery is throttled.
 8. Six billion scans on 600 workers have not been repeated.
+
+## Detailed rules
+
+| A typical partition has | Because |
+|---|---|
+| More rows for one join table, window or aggregation than fit a slot's memory, or over 6 million | The operator would spill, or miss the processor's cache. |
+| Over 32 million rows | A long task delays the end of its stage, and every recovery. |
+| Over 2 million rows, while the cluster has more slots than the stage has partitions | Slots would be idle. |
+
+A sub-partition then gives one operator at most 1.5 million rows, and at most half of its memory. A range has at least a million rows, and a stage at most
+about 32,768 ranges. Without `batch.shuffle.partitions`, a shuffle of over 24 billion rows gets 1,024 partitions, because more would make its blocks too small.
+
+| A shuffle gets owners | If |
+|---|---|
+| While its maps run | The first maps show that it will exceed the task memory of all workers, and it has at least one partition per worker and at most one per 128 KB of task memory. The number of sub-partitions is extrapolated from those maps. If the reading stage needs more, the owners divide their runs again. |
+| When its reading stage is planned | It is smaller, and that stage reads sub-partitions. A partition that is joined with a stored view goes to the worker that has the view's rows. |
+| When its planned readers wait for at most half of its maps | Those maps were lost, or there are 16 or more sources with 128 KB for each worker. On 32 or more workers, a deduplication or a window other than a ranking is planned during its unfiltered scan. |
+
+An owner asks each source in turn for the maps that have finished since its last request, up to 4 MB at a time. A source only sends byte ranges of its files. An owner asks only for what it can buffer, so a slow one never delays a map,
+and a scan that waits for its store hides the transfer. The runs are complete when they have each map exactly once. They are deleted when the partition's last range has finished. The sources keep their outputs for a recovery.
+
+A task runs its operators once per sub-partition. Its shuffle writers, sinks, partial aggregations and broadcast tables stay open meanwhile. A view that it stores records the sub-partition of its rows, so later stages read that view where it is.
+
+A task without usable runs fetches its whole partition from the sources, and writes the runs of its range itself. So do the tasks that share the maps of a hot partition, and those that divide a stored view more finely than it was written.
+
+| Event | What happens |
+|---|---|
+| A source pauses or is lost after the transfer | The other owners' tasks continue, and need none of its maps. |
+| An owner pauses | Its ranges wait for as long as the other workers have ranges of their own. Then its partitions get new owners. |
+| An owner is lost | Its partitions get new owners, which fetch while the lost maps are recomputed. Up to 16 workers share one partition, each with a part of the maps. While another job has tasks on such a worker, it writes runs for only a quarter of the time. |
+| A worker is lost that took ranges from an owner | The owner has kept the runs of those ranges, unless its disk is under pressure, so they run again without the sources. |
+| The leader changes | The owners keep their runs, and report them to the new leader. |
+| A transfer lasts much longer than the others while workers are idle | Its partitions get further owners once, and the first complete runs are used. |
+| A transfer stalls for three fetch timeouts | Its tasks read the sources until it is complete. |
+| An owner's disk is full, a run is damaged, or a hot key gives an owner four times its share | The owner deletes its runs, or the task ignores them. If a second owner fails too, the tasks read the sources. |
