@@ -128,3 +128,64 @@ aef4f791 ran first and 6661d097 second, once each; [performance](../docs/perform
 - The faults added 20.6 s against 18.8 s, and 1,192 against 838 task-seconds were recomputed. The cause of that difference was not traced.
 - The leader was cut off at 0 s and replaced at 1.8 s. Its successor had read the stream job and its queued messages at 3.8 s, and published the next checkpoint at 6.7 s. That is the stream's lag p99.
 - No worker was excluded in the cold job, where one reported 83 runnable threads of its own. One was excluded in the third job; its probes were as slow after the job had ended, so that was probably right.
+
+## The benchmark's methods in detail
+
+`--seed` chooses the victims and shifts each fault by up to 3 points of progress. If the job ends before a fault starts,
+the command fails. `--help` lists all options.
+
+| Option | Effect |
+|---|---|
+| `--computed-input` | The job computes its input in its scans, so only the output needs storage. The generator's CPU time replaces the store's read time. The command prints it separately, extrapolated from 8 million scans per slot. |
+| `-D batch.shuffle.partitions=N` | With one partition per 56 million scans, the partitions have the size of the [deep run's](deep-run.md). |
+| `--separate-hosts` | The local workers cannot read each other's files. Each is pinned to its share of the command's cores, and a thread takes 0% to 30% of each core. They still share one page cache and the loopback network. |
+| `--faults-first` | The job with faults runs first, on colder JVMs. |
+| `--distribution DIR` | The local cluster runs another build, such as an unpacked release. |
+
+| Check | When |
+|---|---|
+| The billing totals equal the producer's, and the visible event count never decreases | Always |
+| Every small job returns the expected rows | Always |
+| The invoice totals agree with the input and with each other (`check-nightly.sql`) | Always |
+| The four tables have the same row counts and sums of row hashes with and without faults. The command always prints them, so that builds can be compared. | With faults |
+| DuckDB computes the same four tables | `--oracle`; local files |
+| DuckDB computes the same invoices for about 100,000 shipments of sampled customers. The largest customers are excluded, and the three intermediate results that depend on all scans come from Keelson. | `--sample-oracle`; any size |
+
+| Figure | Definition |
+|---|---|
+| Batch wall time | From the submission until the client sees `SUCCEEDED` |
+| Stream events/s | The rate that the producer achieved. It is one thread; the command warns below 95% of the requested rate. |
+| Stream lag | From Kafka's acknowledgement of a batch of events until PostgreSQL shows as many events, polled every 25 ms |
+| Small job latency | From the submission until the client has the rows |
+| Leader CPU-seconds | The CPU time of whichever master leads during the batch |
+| Splits, requests, bytes and peak disk | The sums of the [workers' metrics](../docs/workers.md#monitoring), sampled twice per second. An existing cluster needs `--worker-metrics`. |
+
+`benchmarks/cluster/run-on-hosts` starts MinIO, Kafka, PostgreSQL, masters and workers over SSH, generates the input and runs the benchmark.
+`benchmarks/cluster/hosts.sh` describes the hosts file and the settings. Without SSH, run `start-host`, `inject-faults`,
+`drive-night-run` and `stop-host` on each host by other means.
+
+On such hosts each victim injects its own fault, and prints a line when it does. Those lines, not the benchmark's own, say which
+nodes failed and when. A silent death is a stopped process, so its
+kernel still acknowledges packets.
+
+Start the workers with `KEELSON_LOG_LEVEL=DEBUG`, so that they log when each attempt was assigned, had its input, started and ended. Sample each worker host, and collect
+the samples and logs in one directory per host. The hosts' clocks must agree.
+
+```sh
+benchmarks/cluster/sample-host.py eth0 WORKER_PID... > samples.csv
+benchmarks/cluster/profile-job.py HOST_DIRECTORIES job-status.json 0,1,2 3,4   # the stage ids of each phase
+```
+
+For each phase, this prints when half, 90% and all of the hosts had finished, how the cores were used until the 90%, and how the last hosts differed. It assumes one core and one slot per worker.
+
+`benchmarks/stream-run` takes the same options for an existing cluster, Kafka and PostgreSQL. It prints the rate, the lag, the longest gap
+between commits and the leader's CPU time for each period, and verifies the totals at the end. Hosts with the role `broker` form a replicated
+Kafka cluster. On an existing cluster you inject the faults yourself.
+
+```sh
+benchmarks/stream-run --server URLS --kafka BROKERS --postgres JDBC_URL --postgres-user billing --checkpoint-millis 2000 \
+  --events-per-second 3000000 --producers 40 --kafka-partitions 40 --seconds 150 --report-seconds 15
+```
+
+`--deduplicate` runs the view that ignores retransmissions, and `--kafka-sink` writes one row per event to Kafka. The lag is the time from the
+confirmation of an append until the sink holds as many events as were confirmed by then, so it does not show one partition that trails the others.
