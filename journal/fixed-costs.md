@@ -97,3 +97,28 @@ With 1,000 clients at an interval of 5 s for 15 s, beside consecutive nightly jo
 jobs took 5.2 to 6.5 s, and the one before the load 6.5, 5.3 and 5.6 s. No stream job ran, and no fault was injected.
 
 The nightly job's submission, on local files, took 1,048, 758 and 707 ms as the first job of a cluster, and 33 to 68 ms after the TPC-DS queries.
+
+## Detailed rules of logging and of reused plans
+
+- The first stages start before the submission is logged, if the plan has at most 64 KiB, no warning and no stored file, and
+  if those stages are deterministic.
+- If the estimated task time is at most 1 s, the acknowledgement waits up to 250 ms for the result. One log record then holds
+  the submission and the result. The job is not listed before that record. The response has its final `state`, so a client needs no status request.
+- Other requests confirm the leadership with an empty record. Those for the status or the result of a finished query do not, because neither can change.
+- A later plan step with deterministic stages runs while its record is in flight. Its stages carry the epoch that planned them,
+  so a new leader discards the outputs of a step that never reached the log, and plans it again.
+
+The acknowledgement always follows a durable record, so [P5](../docs/promises.md) holds. A query that was not acknowledged may have run in
+part; a retry with its request id runs it again. Jobs that write tables log each step before it runs.
+
+The leader keeps the plan of a query from its second submission on, in at most 1/64 of its heap. A later submission uses the plan if
+
+- it has the same script, options and base directory,
+- the catalog has not changed, and
+- every table gives the same columns, splits and warnings as before.
+
+For the last condition, the leader repeats the planner's calls to the connectors. Each query therefore lists its directories,
+reads the Delta logs and pins the current versions. Only parsing and optimization are saved; results are never cached.
+
+No plan is kept for a script that reads the current time, describes the catalog, adds a JAR, copies a table, or scans so many files
+that it needs a manifest. Every job gets its own random seed. Queries that differ in a literal do not share a plan.

@@ -62,3 +62,9 @@ Three alternating runs on a machine that ran nothing else, but whose host did. E
 
 The ratios of the medians are 3.3 and 3.7, so the target of 5 is missed. The budget of 5 ms was met, with 4.9 ms, but it assumed 155 queries per second for 6661d097, which reached 241 here.
 The earlier ratio of 3.2 had a baseline of 139, and one of 2.2 at 5e48cd2a had 195 (against 431), so the three cannot be compared. 182e5978 was not run on this machine.
+
+## Detailed rules
+
+The leader starts four planners at a time per resource group. While further ones are queued, a request's leadership confirmation, a query's start and its result record each wait
+for others, so that they share a log batch or a message to a worker. Each delay is 1 ms per queued planner of any group, and at most 25 ms; a start can take one scheduler tick longer.
+Without such a queue nothing waits. Commits and checkpoints never wait.
