@@ -38,7 +38,7 @@ after 3 s however slow the master was. That timeout now doubles, up to 12 s.
 ## Detailed rules of timeouts, recovery and retries
 
 The leader does not count its own pauses. If the heartbeats of six workers are late at different times within 30 s, it assumes overload. Silences that start together or end together count as one.
-The suspect timeout is then twice the longest such silence, up to half the lost timeout, until 60 s after the overload. The timeouts between workers and for [broken paths](../docs/scheduling.md#broken-paths) grow with it.
+The suspect timeout is then twice the longest such silence, up to half the lost timeout, until 60 s after the overload. The timeouts between workers and for [broken paths](broken-paths.md#detailed-rules) grow with it.
 If workers have gone silent in four separate 2 s periods within 30 s and stay silent, a third of the suspect timeout applies, but at least 1 s. Each worker that answers after such a silence cancels one of those periods.
 A worker counts as silent if its event loop or a network thread for commands or streams has not run for 6 s, or if one event or a write to its disk has taken 20 s. The leader logs the cause, and the worker logs it with the stacks of its threads.
 A worker that fails three tasks which then succeed elsewhere, that alone cannot reach a service, or whose disk fails,
