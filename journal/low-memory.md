@@ -98,19 +98,7 @@ their disks peak at 73 to 77 bytes per scan, against 48 with 2 GB.
 `--memory` covers the heap, direct buffers (a sixteenth, at least 16 MiB) and the JVM itself. Below 512m, a worker runs without the optimizing compiler, at about half the speed,
 and the JVM gets at most 144 MiB. From 512m it gets 240 to 256 MiB. The heap has 81 MiB at 230m, 308 MiB at 500m, 228 MiB at 512m and 668 MiB at 1g.
 
-`MemoryBudget` sets 24 MiB of the worker's heap aside and divides the rest:
-
-| Share | Use | Beyond it |
-|---|---|---|
-| 1/2 | Reservations: operators, expressions, Java aggregates, shuffle writers, and the readers and writers of tables | See below |
-| 1/6 | Fetched input and broadcasts | Input goes to disk, and fewer tasks fetch ahead |
-| 1/12, at most 256 MiB | File buffers that are kept for reuse | They are allocated again |
-| 1/18 | Merged partitions of small outputs | They are merged again |
-| 1/48 | Rows of partitions that are being [split](../docs/sub-partitions.md) | They are written in smaller blocks |
-| 1/32 | Shuffle indexes | They are read from the output files |
-| 1/64, at most 32 MiB | Sort arrays that shuffle writers reuse | They are allocated again |
-
-Shuffle writers also share direct buffers of 1/64 of the heap's size, and use heap buffers beyond that.
+`MemoryBudget` documents each share of the heap.
 
 The tasks on a worker get equal shares of three quarters of the reservable memory, and an operator that outgrows its share
 spills. One operator can also make another spill: a much larger one in its own task, or one in a task that holds more than an
