@@ -109,7 +109,7 @@ The leader's CPU time was two to four times as high, which is under 3% of a core
 
 ### What 120 workers showed
 
-[deep-run.md](deep-run.md#push-against-ordered-pull-on-120-workers) has the comparison and its table. The changes below followed it. **Their gains have not been measured at that width.**
+[deep-run.md](deep-run.md#push-against-ordered-pull-on-120-workers) has the comparison and its table. The changes below followed it. [A second run](#the-second-run-on-120-workers) measured them together.
 
 | Finding | Evidence | Change |
 |---|---|---|
@@ -121,6 +121,19 @@ The leader's CPU time was two to four times as high, which is under 3% of a core
 | Both jobs sent 1.9 million requests, or about 14 s per worker. | By calculation, the owners sent a quarter of them. The stages with 16,000 tasks read only local runs. The others are probably the ten smaller stages that the fixed partition count gives 2,000 or more tasks. | None |
 
 On a worker with stored input, writing the runs took 10 s in user mode and 8 s in the kernel for about 240 million rows. No method had over 8% of its samples.
+
+### The second run on 120 workers
+
+**Question.** Do those changes shorten the same job under the same faults? The build was 544b39ed, which also has fingerprints and early uploads, but not the scheduling changes of ff84c680.
+
+The job took **923 s instead of 936 s**, and recomputed 8,830 task-seconds instead of 10,019. These are single runs on different machines, so the gain is within the noise, and pull's 893 s is still the best figure.
+The cluster was given back before the digests were computed, so **the batch results and the peak disk use of this run were not checked**. The stream's totals were exact.
+
+| Finding | Evidence |
+|---|---|
+| The "cannot fetch" exclusions are **not fixed**. | Three happened at the start of the invoice window, although no scan was rerun for them. The sources read 49 MB/s instead of 61 to send 25, and waited for their disks for 3% of the time instead of 14%. |
+| The recovery is not faster. | The next large stage started about 105 s after the loss, against 96 s. For the first 35 s, the new owners fetched the surviving maps and few scans were rerun. |
+| Four stages have tails, of 8 to 30 s each. | Three to five slow owners each send about 1 GB to the idle workers that took their tasks. ff84c680 addresses that, and has not been measured at this width. |
 
 ### Owners instead of prefetches
 
@@ -199,7 +212,7 @@ The gain of each of these changes by itself was not measured on separate machine
 
 1. Run 450 workers. Each owns only four or five partitions of four ranges there, so a stage's tail is up to one task of 6 s. `SubPartitionSizing` still limits the ranges by the number of sources, which local runs do not need; try ranges of 4 to 7 million rows.
 2. The sort's sample, above.
-3. A recovery's new owners fetch the surviving maps at once, and so delay the reruns of the scan by about 18 s on busy cores. That is the same work in another order, but the tails between the levels then have nothing to fill them.
+3. A recovery's new owners fetch the surviving maps at once, and so delay the reruns of the scan by 18 to 35 s on busy cores. That is the same work in another order, but the tails between the levels then have nothing to fill them.
 4. A transfer that stalls sends every range of its partitions to the sources, each for the whole partition. One task per owner would be enough to find the faulty source.
 5. Sources read their files on the I/O thread, so a slow disk still makes all their connections silent.
 6. A shuffle that gets owners only when its reader is planned is transferred before any of its tasks start, for 6 to 10 s before the legs. On a network that is slower than the cores, fetch it in several waves of partitions.
