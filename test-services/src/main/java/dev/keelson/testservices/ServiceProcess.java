@@ -114,7 +114,7 @@ final class ServiceProcess implements AutoCloseable {
     return builder;
   }
 
-  private Path getLogFile() {
+  Path getLogFile() {
     return directory.resolve("server.log");
   }
 

@@ -2,28 +2,35 @@ package dev.keelson.systemtests.stream;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Sets;
 import dev.keelson.api.client.SubmitJobRequest;
 import dev.keelson.systemtests.harness.Conditions;
 import dev.keelson.testservices.DebeziumServer;
 import dev.keelson.testservices.KafkaServer;
 import dev.keelson.testservices.PostgresServer;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
@@ -95,7 +102,9 @@ sent TIMESTAMP_LTZ(6), digest VARBINARY, token VARCHAR, fees ARRAY<DECIMAL(10, 2
       "INSERT INTO copies SELECT row_key, MAX(row_text) FROM (%s) q (row_key, row_text) GROUP BY row_key"
           .formatted(QUERY);
 
-  @TempDir Path directory;
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  Path directory;
+
   private volatile boolean isLoadStopped;
 
   @Test
@@ -156,15 +165,52 @@ sent TIMESTAMP_LTZ(6), digest VARBINARY, token VARCHAR, fees ARRAY<DECIMAL(10, 2
         }
 
         List<String> expectedRows = runQuery(connection, QUERY);
-        cluster.waitUntil(
-            jobId,
-            "table copies has the rows " + expectedRows,
-            _ ->
-                cluster
-                    .runQuery(declareTables(kafka, "latest-offset") + "TABLE copies")
-                    .equals(expectedRows));
-        assertThat(cluster.runQuery(declareTables(kafka, "latest-offset") + QUERY))
-            .isEqualTo(expectedRows);
+        try {
+          waitForRows(cluster, kafka, jobId, expectedRows);
+          assertThat(cluster.runQuery(declareTables(kafka, "latest-offset") + QUERY))
+              .isEqualTo(expectedRows);
+        } catch (AssertionError e) {
+          copyServerFiles(kafka, debezium);
+          throw new AssertionError("The logs and the topics' segments are in " + directory, e);
+        }
+      }
+    }
+  }
+
+  /** Prints the rows that differ at each poll, so that a timeout shows whether they converged. */
+  private void waitForRows(
+      TestCluster cluster, KafkaServer kafka, String jobId, List<String> expectedRows)
+      throws InterruptedException {
+    Set<String> expectedSet = new TreeSet<>(expectedRows);
+    cluster.waitUntil(
+        jobId,
+        "table copies has PostgreSQL's rows; the output lists the differences",
+        status -> {
+          List<String> rows =
+              cluster.runQuery(declareTables(kafka, "latest-offset") + "TABLE copies");
+          Set<String> actualSet = new TreeSet<>(rows);
+          System.out.printf(
+              "%s: checkpoint %d, %d events, backlog %s, %d rows, missing %s, unexpected %s%n",
+              Instant.now(),
+              status.checkpointId(),
+              status.eventCount(),
+              status.backlogEventCount(),
+              rows.size(),
+              Sets.difference(expectedSet, actualSet),
+              Sets.difference(actualSet, expectedSet));
+          return rows.equals(expectedRows);
+        });
+  }
+
+  /** Copies Debezium's log and its topics' segments, which the servers delete when they close. */
+  private void copyServerFiles(KafkaServer kafka, DebeziumServer debezium) throws IOException {
+    Files.copy(debezium.getLogFile(), directory.resolve("debezium.log"));
+    try (Stream<Path> files = Files.walk(kafka.getDataDirectory())) {
+      for (Path file : files.toList()) {
+        String name = kafka.getDataDirectory().relativize(file).toString();
+        if (name.startsWith("erp.") && name.endsWith(".log")) {
+          Files.copy(file, directory.resolve(name.replace('/', '-')));
+        }
       }
     }
   }
