@@ -110,11 +110,6 @@ database.dbname=postgres
     }
   }
 
-  /** Returns the output of all starts of the process, which {@link #close} deletes. */
-  public Path getLogFile() {
-    return process.getLogFile();
-  }
-
   public void restart() throws IOException {
     process.start(command, Map.of(), () -> {});
   }

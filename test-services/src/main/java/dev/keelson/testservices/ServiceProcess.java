@@ -114,7 +114,7 @@ final class ServiceProcess implements AutoCloseable {
     return builder;
   }
 
-  Path getLogFile() {
+  private Path getLogFile() {
     return directory.resolve("server.log");
   }
 

@@ -170,7 +170,7 @@ sent TIMESTAMP_LTZ(6), digest VARBINARY, token VARCHAR, fees ARRAY<DECIMAL(10, 2
           assertThat(cluster.runQuery(declareTables(kafka, "latest-offset") + QUERY))
               .isEqualTo(expectedRows);
         } catch (AssertionError e) {
-          copyServerFiles(kafka, debezium);
+          copyTopicSegments(kafka);
           throw new AssertionError("The logs and the topics' segments are in " + directory, e);
         }
       }
@@ -202,9 +202,8 @@ sent TIMESTAMP_LTZ(6), digest VARBINARY, token VARCHAR, fees ARRAY<DECIMAL(10, 2
         });
   }
 
-  /** Copies Debezium's log and its topics' segments, which the servers delete when they close. */
-  private void copyServerFiles(KafkaServer kafka, DebeziumServer debezium) throws IOException {
-    Files.copy(debezium.getLogFile(), directory.resolve("debezium.log"));
+  /** Copies the segments of Debezium's topics, which the broker deletes when it closes. */
+  private void copyTopicSegments(KafkaServer kafka) throws IOException {
     try (Stream<Path> files = Files.walk(kafka.getDataDirectory())) {
       for (Path file : files.toList()) {
         String name = kafka.getDataDirectory().relativize(file).toString();
