@@ -129,6 +129,7 @@ of its decision; the [manual](../README.md#documentation) describes the present.
 - [MERGE as one join](merge.md): `MERGE` is planned as ordinary queries over one join and needs no operator of its own.
 - [Patterns, malformed records, load keys and single files](file-loading.md): A second scan reports each malformed record once, and load keys in the master log make a repeated load write nothing.
 - [Table formats: write the algorithms once](table-formats.md): The table algorithms are written once over typed snapshots, files and changes, at no measurable cost.
+- [Iceberg catalogs and commits](iceberg-catalogs.md): Every commit adds a snapshot and asserts the head of the main branch, which fenced all 40 races; a table's identity is its UUID.
 - [Delta: statistics, deletion vectors and the features of other engines](delta-features.md): With deletion vectors and a row limit for small files, a stream's upsert writes 1.8 rows per change instead of about 4,000.
 - [ALTER TABLE, RESTORE, OPTIMIZE and VACUUM](table-commands.md): Each command is a sink with the fencing and the marker of any write, and `VACUUM` deletes files only after its commit.
 - [Delta: concurrent writers](delta-conflicts.md): A job that rewrites a table is ordered before concurrent blind appends and fails on other changes, which is Delta's WriteSerializable level.

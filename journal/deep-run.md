@@ -199,6 +199,10 @@ The stream reserved four workers. The median CPU probes took 13.6 and 13.9 ms. T
 Pull's costs are inherent, and grow with the width: its blocks of 122 rows made the second shuffle 19% larger, which broke the limit on the disk, and each of its ranges asks every source. It also needs a separate mechanism to overlap a store-bound scan, and a second pass at 40 TB.
 This is a judgment on one pair of runs, and the wall time alone says the opposite.
 
+## The deep run with push, fingerprints and early uploads
+
+**Question.** These changes gave 596 s against 733 s on 32 workers. What do they give on 450, with the fault schedule? Only that size chooses a lookup join, and only it has the network's full cost.
+
 ## What is left
 
 1. Repeat the deep run itself, with the faults first.

@@ -12,6 +12,7 @@ import dev.keelson.protocol.log.LogRecord;
 import dev.keelson.protocol.log.Submission;
 import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.protocol.transport.ProtocolVersion;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** The effect of the record by which the first leader of a release activates its version. */
@@ -58,6 +59,17 @@ final class ProtocolActivationTest {
   }
 
   @Test
+  void restartsTheBackfillOfAStreamJob() {
+    submitJob("stream", true);
+    applyRecord("stream", LogRecord.newBuilder().setPlanStep(BLOB));
+    assertThat(getJob("stream").getPlanStepsList()).containsExactly(BLOB);
+
+    activateVersion(ProtocolVersion.CURRENT);
+
+    assertThat(getJob("stream").getPlanStepsList()).isEmpty();
+  }
+
+  @Test
   void refusesVersionOfLaterRelease() {
     assertThatThrownBy(() -> activateVersion(ProtocolVersion.CURRENT + 1))
         .hasMessageContaining("cannot return to an earlier release");
@@ -72,7 +84,7 @@ final class ProtocolActivationTest {
                     .setRequestId(jobId)
                     .setIsStream(isStream)
                     .setPlan(BLOB)
-                    .addPlanSteps(BLOB)
+                    .addAllPlanSteps(isStream ? List.of() : List.of(BLOB))
                     .addSinks(SinkDefinition.getDefaultInstance())));
   }
 
