@@ -73,7 +73,7 @@ class ShellScriptTest {
     assertThat(request.script().lines())
         .containsExactly(
             "CREATE TEMPORARY VIEW a AS SELECT 1;",
-            "USE \"s\";CREATE TEMP VIEW b AS TABLE t;USE \"other\";",
+            "USE keelson.\"s\";CREATE TEMP VIEW b AS TABLE t;USE keelson.\"other\";",
             "SELECT * FROM a, b, c;");
     assertThat(buildScript(script, "SHOW TABLES;")).isEqualTo("SHOW TABLES;");
   }
