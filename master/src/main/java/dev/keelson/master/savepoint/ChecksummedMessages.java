@@ -3,9 +3,12 @@ package dev.keelson.master.savepoint;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
-import dev.keelson.connectors.encoding.Messages;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.protocol.NestedMessages;
 import dev.keelson.storage.ObjectStore;
 import java.util.Arrays;
 import java.util.Optional;
@@ -24,11 +27,17 @@ final class ChecksummedMessages {
     return store
         .readObject(uri)
         .filter(ChecksummedMessages::isIntact)
-        .map(
-            bytes ->
-                Messages.parseMessage(
-                    parser,
-                    ByteString.copyFrom(bytes, Integer.BYTES, bytes.length - Integer.BYTES)));
+        .map(bytes -> parseContent(uri, parser, bytes));
+  }
+
+  private static <M> M parseContent(String uri, Parser<M> parser, byte[] bytes) {
+    try {
+      return NestedMessages.parseMessage(
+          parser, ByteString.copyFrom(bytes, Integer.BYTES, bytes.length - Integer.BYTES));
+    } catch (InvalidProtocolBufferException e) {
+      throw new KeelsonException(
+          ErrorCode.CORRUPT_DATA, "The savepoint object %s is malformed".formatted(uri), e);
+    }
   }
 
   private static boolean isIntact(byte[] bytes) {

@@ -2,15 +2,13 @@ package dev.keelson.master.stream;
 
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
-import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
-import dev.keelson.connectors.encoding.Messages;
 import dev.keelson.execution.expression.function.FunctionLibrary;
+import dev.keelson.execution.stream.body.BodyFragment;
 import dev.keelson.protocol.control.StreamCheckpoint;
 import dev.keelson.protocol.control.TaskSnapshot;
 import dev.keelson.protocol.plan.AggregateCall;
 import dev.keelson.protocol.plan.Call;
-import dev.keelson.protocol.plan.Fragment;
 import dev.keelson.protocol.plan.IncrementalNode;
 import dev.keelson.protocol.plan.MiniBatchNode;
 import dev.keelson.protocol.plan.PlanNode;
@@ -72,8 +70,10 @@ public final class ReplayRules {
     Stream<?> children =
         switch (value) {
           case IncrementalNode node ->
-              Stream.of(parseBody(node.getBody()), parseBody(node.getReducer()));
-          case MiniBatchNode node -> Stream.of(parseBody(node.getBody()));
+              Stream.of(
+                  BodyFragment.decodeBody(node.getBody()),
+                  BodyFragment.decodeBody(node.getReducer()));
+          case MiniBatchNode node -> Stream.of(BodyFragment.decodeBody(node.getBody()));
           case Message message -> message.getAllFields().values().stream();
           case List<?> elements -> elements.stream();
           default -> Stream.empty();
@@ -85,10 +85,6 @@ public final class ReplayRules {
           describeFunction(call.getFunctionName());
       default -> children.flatMap(child -> findNondeterministicCall(child).stream()).findFirst();
     };
-  }
-
-  private static Fragment parseBody(ByteString body) {
-    return Messages.parseMessage(Fragment.parser(), body);
   }
 
   private static Optional<String> describeFunction(String name) {
