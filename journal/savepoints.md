@@ -57,6 +57,7 @@ the original's transactional id, which aborts its open transaction. Relying on t
 - All checks run once before the fence, so a wrong script leaves the original running.
 - The fence often lands between two sinks of one publication. The sinks that are behind then get the rows of the last step, and the others do not.
 - The original may have decided two checkpoints that it never publishes. A second takeover would mistake the first one's commits for those, because they have the same numbers. The records therefore have the markers' digests, and a claim file admits one cluster.
+- Those digests were not enough, because each covers only one commit. The original left two unpublished commits of one equal row each, and the successor committed two such rows and then one. A repeated `--resume URI` matched the original's second record, and appended a row twice. The first takeover now stores the sinks' sequence numbers, and a later one needs the same. A copy of the directory from before the takeover lacks that file, so it still needs a digest that is chained over the commits.
 
 ## Results
 

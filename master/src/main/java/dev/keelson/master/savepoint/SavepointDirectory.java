@@ -1,5 +1,7 @@
 package dev.keelson.master.savepoint;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.base.Splitter;
 import dev.keelson.columnar.BackgroundThreads;
 import dev.keelson.master.commit.LeaderContext;
@@ -9,6 +11,7 @@ import dev.keelson.protocol.log.JobRecord;
 import dev.keelson.storage.ObjectMetadata;
 import dev.keelson.storage.ObjectStore;
 import dev.keelson.storage.ObjectUris;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -30,12 +33,14 @@ import java.util.stream.Collectors;
  * periodic-ID/, requested-ID/   a savepoint: the files of a checkpoint, and then its manifest
  * commits/EPOCH-CHECKPOINT      a CommitRecordList that replaces the records from CHECKPOINT on
  * takeover                      the id of the cluster that has resumed one of the savepoints
+ * takeover-commits              the sinks' sequence numbers at the first takeover
  * </pre>
  */
 public record SavepointDirectory(ObjectStore store, String uri) {
   static final String PERIODIC_PREFIX = "periodic-";
   static final String REQUESTED_PREFIX = "requested-";
   private static final String COMMITS_NAME = "commits";
+  private static final String TAKEOVER_COMMITS_NAME = "takeover-commits";
   private static final Pattern SEGMENT_NAME = Pattern.compile("\\d{19}-(\\d{19})");
 
   /** The older one is used if the newer one is damaged too. */
@@ -83,6 +88,19 @@ public record SavepointDirectory(ObjectStore store, String uri) {
 
   private static boolean isSavepointName(String name) {
     return name.startsWith(PERIODIC_PREFIX) || name.startsWith(REQUESTED_PREFIX);
+  }
+
+  /**
+   * Stores the sinks' {@code sequenceNumbers} at the first takeover, and returns false if an
+   * earlier takeover has stored others. The later commits are then those of a successor. A marker
+   * digests only the last commit, so it can equal that of a record which the original never
+   * published.
+   */
+  boolean recordTakeoverCommits(List<Long> sequenceNumbers) {
+    String objectUri = resolveName(TAKEOVER_COMMITS_NAME);
+    byte[] content = sequenceNumbers.toString().getBytes(UTF_8);
+    return store.putIfAbsent(objectUri, content)
+        || store.readObject(objectUri).filter(stored -> Arrays.equals(stored, content)).isPresent();
   }
 
   String getSegmentUri(long epoch, long firstCheckpointId) {

@@ -125,6 +125,11 @@ public final class SavepointTakeover {
       start =
           findStart(plan, submission, request.toBuilder().setFencedClusterId(originalId).build());
     }
+    if (!directory.recordTakeoverCommits(
+        Lists.transform(start.markers(), SinkMarker::getSequenceNumber))) {
+      throw createRefusal(
+          "its sinks have received commits since an earlier takeover; resume the job that wrote them, or one of that job's savepoints");
+    }
     return createCheckpoint(
         CheckpointFiles.relocateFiles(saved, restoreDirectory), start, plan, restoreDirectory);
   }

@@ -145,6 +145,15 @@ final class CommitRecordTest {
   }
 
   @Test
+  void acceptsRepeatedTakeoverOnlyIfNoSinkHasLaterCommit() {
+    assertThat(getDirectory().recordTakeoverCommits(List.of(2L, 7L))).isTrue();
+
+    assertThat(getDirectory().recordTakeoverCommits(List.of(4L, 7L))).isFalse();
+    assertThat(getDirectory().recordTakeoverCommits(List.of(2L, 8L))).isFalse();
+    assertThat(getDirectory().recordTakeoverCommits(List.of(2L, 7L))).isTrue();
+  }
+
+  @Test
   void keepsTwoPeriodicSavepointsAndTheRecordsOfRequestedOnes() {
     SavepointDirectory directory = getDirectory();
     Map.of("periodic-a", 10, "periodic-b", 30, "periodic-c", 40, "requested-d", 20)
