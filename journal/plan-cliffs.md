@@ -53,3 +53,5 @@ None has more stages or exchanges more rows, and TPC-DS 75 exchanges 18% fewer.
 3. `RANGE` frames with an offset, frames over 100 rows, `NTH_VALUE` and running floating-point sums keep a partition in one task. One task still cannot hold over 2 billion rows of a partition.
 4. A percentile reads its input three times, and each range is found by a general comparison of all keys. A sample by row hash is uneven if the rows have few distinct values.
 5. Table metadata is rebuilt per query, and a large footer is parsed per task. Recursion is planned per iteration, long alternations of regular expressions backtrack, and a `LIMIT` does not stop a join.
+
+An independent test found that a negated range, such as `NOT (a.id < b.id OR a.id > b.id + 2)`, is still quadratic. `ConditionNormalizer` should move the negation inward.
