@@ -12,8 +12,6 @@ import dev.keelson.master.state.ReplicatedState;
 import dev.keelson.master.stream.StreamCoordinator;
 import dev.keelson.planner.ClusterShape;
 import dev.keelson.protocol.control.AttemptFailure;
-import dev.keelson.protocol.control.AttemptResult;
-import dev.keelson.protocol.control.AttemptStatus;
 import dev.keelson.protocol.control.BatchReport;
 import dev.keelson.protocol.control.DrainRequest;
 import dev.keelson.protocol.control.FetchDelay;
@@ -271,10 +269,11 @@ public final class WorkerManager {
   }
 
   private static Stream<String> listBatchJobIds(BatchReport state) {
-    return Stream.concat(
-            state.getStatusesList().stream().map(AttemptStatus::getAttempt),
-            state.getResultsList().stream().map(AttemptResult::getAttempt))
-        .map(attempt -> attempt.getStage().getJobId());
+    return Stream.of(
+            state.getStatusesList().stream().map(status -> status.getAttempt().getStage()),
+            state.getResultsList().stream().map(result -> result.getAttempt().getStage()),
+            state.getSubscriptionsList().stream().map(owned -> owned.getSubscription().getStage()))
+        .flatMap(stages -> stages.map(stage -> stage.getJobId()));
   }
 
   private static Stream<String> listJobIds(Registration registration) {

@@ -6,7 +6,7 @@ import dev.keelson.protocol.control.BatchCommand;
 import dev.keelson.protocol.control.DirectoryUpdate;
 import dev.keelson.protocol.control.JobRetention;
 import dev.keelson.protocol.control.MasterMessage;
-import dev.keelson.protocol.control.StageDefinition;
+import dev.keelson.protocol.control.StageKey;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -45,7 +45,7 @@ final class WorkerSessions {
   private final Map<String, Session> sessionsByWorkerId = new ConcurrentHashMap<>();
   private final Map<Integer, Session> sessionsByIndex = new HashMap<>();
   private final List<DirectoryUpdate.Entry> directoryChanges = new ArrayList<>();
-  // The workers that got a stage of each batch job that started in this epoch.
+  // The workers that got a stage or a subscription of each batch job that started in this epoch.
   private final Map<String, BitSet> workerIndexesByJobId = new HashMap<>();
   private final Map<Integer, List<String>> endedQueryIdsByWorkerIndex = new HashMap<>();
   private long nextReleaseMillis;
@@ -133,14 +133,17 @@ final class WorkerSessions {
   }
 
   void sendBatchCommand(int workerIndex, BatchCommand command) {
-    for (StageDefinition stage : command.getStagesList()) {
-      BitSet workerIndexes = workerIndexesByJobId.get(stage.getStage().getJobId());
-      if (workerIndexes != null) {
-        workerIndexes.set(workerIndex);
-      }
-    }
+    command.getStagesList().forEach(stage -> trackWorker(stage.getStage(), workerIndex));
+    command.getSubscriptionsList().forEach(owned -> trackWorker(owned.getStage(), workerIndex));
     sendMessage(
         sessionsByIndex.get(workerIndex), MasterMessage.newBuilder().setBatchCommand(command));
+  }
+
+  private void trackWorker(StageKey stage, int workerIndex) {
+    BitSet workerIndexes = workerIndexesByJobId.get(stage.getJobId());
+    if (workerIndexes != null) {
+      workerIndexes.set(workerIndex);
+    }
   }
 
   /** Tells each worker that may know the job to stop its tasks and delete its local data. */
