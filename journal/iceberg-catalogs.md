@@ -54,6 +54,14 @@ Only its two fixed seeds have run to the end. `-Dkeelson.fuzz.seed`, `-Dkeelson.
 `IcebergClusterTest` kills or pauses the publisher, or kills the leader, while a proxy holds the commit. It also searches the logs and the storage for the token and the vended key.
 The proxy vends MinIO's fixed keys, so no test has real session credentials. SigV4 is checked against a second implementation in the test, not against AWS.
 
+An independent test on a cluster found three faults.
+
+- A UUID is not unique. Spark's `register_table` gives a backup the UUID and the location of the live table, so a script resolved one snapshot for both, and `DELETE FROM live WHERE id IN (SELECT id FROM backup)` emptied `live`.
+  Such a script is now refused. Supporting it needs the catalog entry in the keys of snapshots and sinks.
+- The lower-case name was loaded before any listing, so with `Mixed` and `mixed` in a catalog, a statement on `"Mixed"` changed `mixed`. Every resolution now lists each namespace level and the tables first; that cost is not measured.
+  Where listing is forbidden, the lower-case name is loaded. The catalog interface gets names in lower case, so that ambiguity is not detected there.
+- The text of a 403 response could quote the bearer token. It is now omitted, like that of a 401 response.
+
 ## What is left
 
 1. **Measure.** Nothing has been timed. Compare the nightly job on Iceberg and Delta, and plan 200,000 files on a master of 512 MB through SQL. A query loads each table twice, and a write several times.

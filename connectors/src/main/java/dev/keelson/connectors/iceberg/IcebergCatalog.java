@@ -15,11 +15,13 @@ import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.spi.ExternalCatalog;
 import dev.keelson.spi.TableOptions;
 import dev.keelson.storage.ObjectUris;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
@@ -79,17 +81,37 @@ record IcebergCatalog(TableDefinition catalog, RestCatalog server, String jobId)
     }
   }
 
-  /** SQL names ignore case, but the catalog's do not. */
   private Optional<Namespace> findNamespace(String schemaName) {
-    Namespace exact = parseNamespace(schemaName);
-    if (server.loadNamespace(exact).isPresent()) {
-      return Optional.of(exact);
+    return Optional.of(resolveNamespace(schemaName))
+        .filter(namespace -> server.loadNamespace(namespace).isPresent());
+  }
+
+  /**
+   * Returns the catalog's spelling of a namespace, which need not exist. SQL names ignore case, but
+   * the catalog's do not. A level that no listing has stays in lower case.
+   */
+  private Namespace resolveNamespace(String schemaName) {
+    List<String> levels = new ArrayList<>();
+    for (String level : parseNamespace(schemaName).levels()) {
+      Namespace parent = Namespace.of(levels.toArray(String[]::new));
+      levels.add(level);
+      String lowerCaseName = String.join(".", levels).toLowerCase(Locale.ROOT);
+      selectName(listIfPermitted(() -> server.listNamespaces(parent)), lowerCaseName)
+          .ifPresent(found -> levels.set(levels.size() - 1, found.level(found.length() - 1)));
     }
-    Optional<Namespace> parent =
-        exact.length() == 1
-            ? Optional.of(Namespace.empty())
-            : findNamespace(schemaName.substring(0, schemaName.lastIndexOf('.')));
-    return parent.flatMap(found -> selectName(server.listNamespaces(found), schemaName));
+    return Namespace.of(levels.toArray(String[]::new));
+  }
+
+  /** A catalog can forbid a listing and still permit loading its elements. */
+  private static <T> List<T> listIfPermitted(Supplier<List<T>> listing) {
+    try {
+      return listing.get();
+    } catch (KeelsonException e) {
+      if (e.getErrorCode() != ErrorCode.ACCESS_DENIED) {
+        throw e;
+      }
+      return List.of();
+    }
   }
 
   private <T> Optional<T> selectName(List<T> names, String lowerCaseName) {
@@ -117,17 +139,12 @@ record IcebergCatalog(TableDefinition catalog, RestCatalog server, String jobId)
 
   private Optional<NamedTable> loadTable(String schemaName, String tableName) {
     checkName(tableName);
-    return loadTable(TableIdentifier.of(parseNamespace(schemaName), tableName))
-        .or(
-            () ->
-                findNamespace(schemaName)
-                    .flatMap(
-                        namespace ->
-                            selectName(server.listTables(namespace), tableName)
-                                .flatMap(name -> loadTable(TableIdentifier.of(namespace, name)))));
-  }
-
-  private Optional<NamedTable> loadTable(TableIdentifier name) {
+    Namespace namespace = resolveNamespace(schemaName);
+    TableIdentifier name =
+        TableIdentifier.of(
+            namespace,
+            selectName(listIfPermitted(() -> server.listTables(namespace)), tableName)
+                .orElse(tableName));
     return server.loadTable(name).map(table -> new NamedTable(name, table));
   }
 

@@ -1,6 +1,8 @@
 package dev.keelson.connectors.iceberg;
 
 import com.google.common.collect.Sets;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.iceberg.metadata.IcebergFormat;
 import dev.keelson.connectors.iceberg.rest.CatalogOptions;
 import dev.keelson.connectors.iceberg.rest.RestCatalog;
@@ -89,6 +91,21 @@ public final class IcebergConnector implements Connector {
       RestTable table, TableOptions options, ConnectorContext context) {
     IcebergFormat format = new IcebergFormat(context, options, table.selectStore(context), table);
     options.rejectUnknownOptions();
+    rejectSharedPath(table, options.getPathUri(), context);
     return format;
+  }
+
+  /**
+   * A job resolves one snapshot per path, but a table that is registered from another's metadata
+   * file has the same path and its own snapshots.
+   */
+  private static void rejectSharedPath(RestTable table, String pathUri, ConnectorContext context) {
+    RestTable first = context.inputVersions().resolveOnce(RestTable.class, pathUri, () -> table);
+    if (!first.hasSameCatalogEntry(table)) {
+      throw new KeelsonException(
+          ErrorCode.UNSUPPORTED,
+          "One script cannot use both %s and %s, because these Iceberg tables have the same UUID %s and location"
+              .formatted(first.name(), table.name(), table.target().getUuid()));
+    }
   }
 }

@@ -16,6 +16,7 @@ import dev.keelson.spi.TableOptions;
 import dev.keelson.storage.ObjectStore;
 import java.util.Base64;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
@@ -67,6 +68,15 @@ record RestTable(String name, CatalogOptions options, IcebergTarget target, Runn
 
   TableIdentifier getIdentifier() {
     return TableIdentifier.of(getNamespace(), target.getName());
+  }
+
+  /** Returns whether {@code other} has the same server, warehouse and identifier. */
+  boolean hasSameCatalogEntry(RestTable other) {
+    return getIdentifier().equals(other.getIdentifier())
+        && options.uri().equals(other.options.uri())
+        && Objects.equals(
+            options.properties().get(CatalogOptions.WAREHOUSE),
+            other.options.properties().get(CatalogOptions.WAREHOUSE));
   }
 
   ObjectStore selectStore(ConnectorContext context) {

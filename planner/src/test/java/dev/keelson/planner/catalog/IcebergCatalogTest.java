@@ -130,6 +130,63 @@ class IcebergCatalogTest {
         .hasMessageContaining("has no version 12345");
   }
 
+  @Test
+  void refusesTwoTablesWithOneUuid() {
+    runLine("CREATE TABLE lake.$s.live AS SELECT 1 AS id");
+    String metadataUri =
+        runLine("spark: SELECT file FROM lake.$s.live.metadata_log_entries ORDER BY timestamp")
+            .getLast();
+    runLine("spark: CALL lake.system.register_table('$s.backup', '%s')".formatted(metadataUri));
+    runLine("INSERT INTO lake.$s.live VALUES (3)");
+
+    for (String script :
+        List.of(
+            "DELETE FROM live WHERE id IN (SELECT id FROM backup)",
+            "TABLE live EXCEPT TABLE backup",
+            "INSERT INTO live TABLE backup",
+            "INSERT INTO live VALUES (4); INSERT INTO backup VALUES (5)")) {
+      assertThatThrownBy(() -> runLine("USE lake.$s; " + script), "%s", script)
+          .hasMessageContainingAll(schemaName + ".live", schemaName + ".backup", "same UUID");
+    }
+    assertThat(runLine("TABLE lake.$s.live")).containsExactlyInAnyOrder("1", "3");
+    assertThat(runLine("TABLE lake.$s.backup")).containsExactly("1");
+  }
+
+  @Test
+  void refusesNamesThatDifferOnlyInCase() {
+    runLine("CREATE TABLE lake.$s.mixed AS SELECT 1 AS id");
+    runLine("CREATE SCHEMA lake.$s_a; CREATE TABLE lake.$s_a.t AS SELECT 1 AS id");
+    runLine("spark: CREATE TABLE lake.$s.Mixed (id INT) USING iceberg");
+    runLine("spark: CREATE NAMESPACE lake.$s_A");
+
+    for (String name : List.of("lake.$s.\"Mixed\"", "lake.\"$s_A\".t")) {
+      for (String statement : List.of("TABLE ", "DELETE FROM ", "DROP TABLE ")) {
+        assertThatThrownBy(() -> runLine(statement + name), "%s%s", statement, name)
+            .hasMessageContaining("is ambiguous");
+      }
+    }
+  }
+
+  @Test
+  void loadsTableWithoutListingAndOmitsTextOfStatus403() throws IOException {
+    runLine("CREATE TABLE lake.$s.t AS SELECT 1 AS id");
+    try (HttpProxy proxy = new HttpProxy(server.getUri())) {
+      proxy.setHandler(
+          request ->
+              request.uri().getPath().matches(".*/(namespaces|tables)")
+                  ? new HttpProxy.Response(403, "{\"error\": {\"message\": \"swordfish\"}}")
+                  : proxy.forwardRequest(request));
+      runLine(
+          "CREATE CATALOG limited WITH ('type' = 'iceberg', 'uri' = '%s', 'token' = 'swordfish')"
+              .formatted(proxy.getUri()));
+
+      assertThat(runLine("TABLE limited.$s.t")).containsExactly("1");
+      assertThatThrownBy(() -> runLine("SHOW TABLES FROM limited.$s"))
+          .hasMessageContaining("status 403")
+          .hasMessageNotContaining("swordfish");
+    }
+  }
+
   /** Spark cannot declare defaults or UUIDs, so the test sends the request itself. */
   @Test
   void writesDefaultsAndRefusesUuids() throws IOException {

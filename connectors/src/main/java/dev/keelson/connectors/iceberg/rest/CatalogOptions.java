@@ -25,7 +25,7 @@ public record CatalogOptions(
     Map<String, String> properties,
     Map<String, String> headers,
     Authentication authentication) {
-  static final String WAREHOUSE = "warehouse";
+  public static final String WAREHOUSE = "warehouse";
   static final Pattern HEADER_VALUE = Pattern.compile("[ -~]*");
 
   sealed interface Authentication {}

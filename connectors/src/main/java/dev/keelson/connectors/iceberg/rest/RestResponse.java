@@ -43,10 +43,11 @@ record RestResponse(int status, JsonNode body) {
             : isUnauthenticated() || status == HttpURLConnection.HTTP_FORBIDDEN
                 ? ErrorCode.ACCESS_DENIED
                 : rejectionCode;
-    // The text of an authentication error can quote the credentials.
+    // The text of an authentication or authorization error can quote the credentials.
     String reason =
-        isUnauthenticated()
+        code == ErrorCode.ACCESS_DENIED
             ? "it does not accept the credentials"
+                + (isUnauthenticated() ? "" : " for this request")
             : Ascii.truncate(
                 body.at("/error/message").asText(body.path("error").asText()),
                 MAX_MESSAGE_LENGTH,
