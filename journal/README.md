@@ -181,7 +181,7 @@ of its decision; the [manual](../README.md#documentation) describes the present.
 - [Where the night run's time goes on 600 workers](time-profile.md): The job took 85.3 s, or 2.1 times the limit, because the store bounds the scan and the cores then idle for 43% of the time.
 - [600 workers on one machine](packed-cluster.md): Fixed costs per process and per pair of workers dominate; the job took 119 s warm on one machine, but did not finish on 60 one-core machines.
 - [300 million scans per worker](real-volume.md): With sub-partitions, partitions of 300 million rows cost no more than small ones, and 12 workers processed 3.6 billion scans in 575 s.
-- [The deep run: a night that is both wide and deep](deep-run.md): With 0.5.0, 450 workers processed 112.5 billion scans in 928 s; on 32 workers, push and ordered pull tie, and a gain of 1.09 times misses the target of 1.3.
+- [The deep run: a night that is both wide and deep](deep-run.md): With 0.5.0, 450 workers processed 112.5 billion scans in 928 s; push, fingerprints and early uploads gain 1.23 times on 32 workers, but on 450 the fingerprints stalled the job.
 - [The time budget of the deep run](deep-run-budget.md): Of eight unbuilt changes, the first five would bring the deep run from an estimated 770 s to between 545 and 630 s, against a target of 580 s.
 - [Earlier figures](first-release-figures.md): At 0.1.0, the cold nightly job took 16.7 s on 16 cores, which was 7.3 times as fast as Spark and 1.96 times as fast as DuckDB.
 - [Figures of releases 0.2.0 and 0.3.0](second-release-figures.md): The nightly job became 1.4 times as fast cold and 1.5 times warm as at 0.1.0, and most targets of that time were missed.

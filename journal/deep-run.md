@@ -203,9 +203,28 @@ This is a judgment on one pair of runs, and the wall time alone says the opposit
 
 **Question.** These changes gave 596 s against 733 s on 32 workers. What do they give on 450, with the fault schedule? Only that size chooses a lookup join, and only it has the network's full cost.
 
+**Answer. At default settings, the job did not finish.** It was stopped after about 1,030 s, at the start of the window, and before any injected fault. The build was f405f795.
+These machines were slower than those of 0.5.0: four fifths of the CPU probes took 11 to 20 ms, against 6 to 12. The two runs below used the same machines, and 0.5.0 was not run on them, so neither gives a valid ratio.
+
+| Phase, seconds from the submission | Defaults | Without fingerprints | 0.5.0 without faults, faster machines |
+|---|---|---|---|
+| The scan ends | 412 | 351 | 234 |
+| The deduplication ends | 975 | 519 | 455 |
+| The window ends | Not reached | 662, with the pause | 624 |
+
+The times of the first run are from the attempt logs of a tenth of the workers. Its scan started at 58 s, after the sample for the duplicate rate.
+
+**The stage that extracts the candidates took 435 s, with the cores 86% idle.** It has one task of 0.2 s for each of the 28,544 maps. Half of them had ended after 10 s.
+The leader then lost its majority, because followers did not answer within 1.3 s, and leadership changed four times in that stage. Each leader's one core was saturated when sampled, with a quarter of its time stolen.
+The probable cause is the burst of messages for so many short tasks, followed by registrations that each report the whole job. That is not verified: no profile of the leader was taken, and thread dumps may have caused the last of those changes.
+The leader's core was also saturated without fingerprints, where 78 fault injectors poll it, but it kept its majority until the window had ended.
+
+**The run without fingerprints did not finish either**, and was stopped after about 1,100 s. After the leader's isolation at 770 s, leadership changed four times within two minutes, and at the end no master answered a status request within 6 s.
+A new leader's overload is therefore not specific to fingerprints. The logs of that run were not fetched, and neither run has digests.
+
 ## What is left
 
-1. Repeat the deep run itself, with the faults first.
+1. Give the extraction of candidates one task per worker, profile the leader on one core with 450 workers, and keep its Raft heartbeats ahead of its other work. Then repeat the deep run, with digests.
 2. The lists in [push-shuffle.md](push-shuffle.md#what-is-left) and [deep-run-budget.md](deep-run-budget.md).
 3. Packed rows between operators hardly changed the window's user time on these machines: 64 s against 65 s with splits on demand. Find out why.
 4. The stand-in does not bound the workers' page caches.
